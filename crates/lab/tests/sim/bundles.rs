@@ -88,7 +88,10 @@ fn a_helper_judges_no_job_of_another_partner_s_task_or_with_a_wrong_fingerprint(
 
         // Each job goes under the name of the next task of its draft, with its own task's fingerprint.
         let mut misnamed = bundle();
-        (0..USED).for_each(|at| misnamed.jobs[at].task = tasks[(at + 2) % USED].dap.id);
+        for job in &mut misnamed.jobs {
+            let at = tasks.iter().position(|task| task.dap.id == job.task).unwrap();
+            job.task = tasks[(at + 2) % USED].dap.id;
+        }
         for (agreed, token, bundle) in
             [(&stranger.agreement, "q-token", bundle()), (&own, "p-token", misnamed)]
         {

@@ -9,6 +9,7 @@ mod bundles;
 mod ceilings;
 mod collection;
 mod collector_key;
+mod cursors;
 mod deleting;
 mod draft21;
 mod edges;

@@ -157,3 +157,46 @@ impl Cursor {
         Some(load)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use dap::Bucket;
+
+    use super::*;
+
+    const SPAN: u64 = 100;
+
+    /// What a cursor ships in so many steps of a second each, if every listing finds ten loads of ten bytes. The partner's
+    /// reports begin at place 0, and the awaited ones at 5,000. None is ever finished.
+    fn shipped(awaited: Option<u64>, steps: u64) -> Vec<(Turn, u64)> {
+        let (mut cursor, start, mut span) = (Cursor::default(), Instant::now(), 0);
+        cursor.add(TaskKey(1), Head { place: 0, awaited, earliest_end: Bucket(1), is_oldest: true }, 10_000);
+        cursor.hurry(10_000);
+        let step = |secs| {
+            let now = start + Duration::from_secs(secs);
+            while let Some((turn, listed)) = cursor.next_span(now, SPAN, SPAN) {
+                let loads = (0..10).map(|_| Load { parcels: Vec::new(), charge: 10 });
+                // What was listed before is under way, unless it was dropped.
+                if listed.end > span || cursor.turn != turn {
+                    span = listed.end;
+                    cursor.fill(now, turn, loads.collect());
+                }
+            }
+            cursor.take_load().map(|_| (cursor.turn, span)).unwrap()
+        };
+        (0..steps).map(step).collect()
+    }
+
+    #[test]
+    fn a_span_is_shipped_whole_before_the_next_is_listed() {
+        assert!(shipped(None, 100).into_iter().eq((0..100).map(|at| (Turn::Oldest, (at / 10 + 1) * SPAN))));
+    }
+
+    #[test]
+    fn awaited_reports_go_first_but_leave_the_oldest_a_third() {
+        let shipped = shipped(Some(5000), 300);
+        assert!(shipped[..20].iter().all(|&(turn, _)| turn == Turn::Awaited));
+        let oldest = shipped[20..].iter().filter(|&&(turn, _)| turn == Turn::Oldest).count();
+        assert!((85..=100).contains(&oldest), "{oldest}");
+    }
+}
