@@ -6,6 +6,7 @@ use std::sync::{
 };
 
 use dap::{Draft, Interval, Time};
+use futures::future::join_all;
 use state::lane::SplitJob;
 use tokio::time::{Instant, sleep};
 
@@ -126,6 +127,40 @@ fn pass_a_backlog(after_secs: u64, awaited_secs: u64) {
         }
         assert!(sim.counts(&sim.leader, task).await.pending > BACKLOG as u64);
         sim.wire.link.rate.store(0, Relaxed);
+    });
+}
+
+#[test]
+fn after_an_outage_the_oldest_of_the_awaited_batches_come_first() {
+    const BUCKETS: u64 = 4;
+    scenario(Setup::new([TaskSpec::new(Draft::V18); 3]), async |sim| {
+        let (tasks, mut batches) = (sim.tasks(), Vec::new());
+        *sim.wire.link_fails.lock() = Some("refused");
+        for nth in 0..BUCKETS {
+            for task in &tasks {
+                let (time, batch) = earlier(sim, task, BUCKETS - nth);
+                assert_eq!(
+                    sim.upload(sim.leader.ids()[0], &sim.reports(task, time, 800)).await,
+                    [Upload::Stored; 800]
+                );
+                batches.push((task, batch));
+            }
+            sleep(secs(5)).await;
+        }
+        let began = Instant::now() + secs(10);
+        let mend = async {
+            tokio::time::sleep_until(began).await;
+            sim.wire.link.rate.store(2 * RATE, Relaxed);
+            *sim.wire.link_fails.lock() = None;
+        };
+        let collect = async |&(task, batch): &(&Arc<TaskInfo>, Interval)| {
+            assert_eq!(sim.collect(task, batch).await.unwrap().count, 800);
+            began.elapsed()
+        };
+        let took = tokio::join!(join_all(batches.iter().map(collect)), mend).0;
+        let rounds = Vec::from_iter(took.chunks(tasks.len()).map(|round| *round.iter().max().unwrap()));
+        // Each bucket has a quarter of the bytes.
+        assert!(rounds[0] < rounds[3] / 2 && rounds[1] < rounds[3] / 4 * 3, "{took:?}");
     });
 }
 

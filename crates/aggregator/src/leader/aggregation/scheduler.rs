@@ -113,13 +113,16 @@ impl FairScheduler {
         for &plan in &by_age {
             plan.block.inspect(|&block| by_block.entry(block).or_default().push_back(plan));
         }
+        let open = by_age.iter().copied().filter(|plan| plan.is_awaited && plan.stretches.is_none());
+        let mut awaited_open = VecDeque::from_iter(open);
         let mut by_age = VecDeque::from(by_age);
         let mut offered = Offered::default();
         loop {
             let of_block =
                 self.block.and_then(|(block, turn)| Some((offered.first(by_block.get_mut(&block)?)?, turn)));
             let (plan, turn) = match of_block {
-                Some(next) => next,
+                // On a narrow link, a block's turn lasts for minutes.
+                Some((plan, turn)) => (offered.first(&mut awaited_open).unwrap_or(plan), turn),
                 None => {
                     let Some((plan, turn)) = self.next_turn(&mut round_robin, &mut by_age, &offered) else {
                         self.block = None;
