@@ -103,27 +103,20 @@ fn a_wide_link_has_no_job_split() {
 }
 
 #[test]
-fn a_small_task_and_an_awaited_batch_pass_a_backlog() {
-    // Awaited reports may join the backlog's last run, which then goes with them: 250 KB, at a sixth of the link.
-    pass_a_backlog(30, 30 + 60);
-}
-
-#[test]
-#[should_panic = "the awaited batch took"]
 fn an_awaited_batch_passes_a_backlog_as_soon_as_a_small_task_does() {
-    // Whether they join it depends on the moment.
-    [30, 10, 20, 40].into_iter().for_each(|after_secs| pass_a_backlog(after_secs, 30));
+    // Whether the backlog's last run is still queued depends on the moment.
+    [30, 10, 20, 40].into_iter().for_each(pass_a_backlog);
 }
 
-fn pass_a_backlog(after_secs: u64, awaited_secs: u64) {
+fn pass_a_backlog(after_secs: u64) {
     each_helper(async |sim, task| {
         outage(sim, task, RATE).await;
         sleep(secs(after_secs)).await;
-        for (name, task, limit) in [("small task", &sim.task(1), 30), ("awaited batch", task, awaited_secs)] {
+        for (name, task) in [("small task", &sim.task(1)), ("awaited batch", task)] {
             let ((time, batch), began) = (earlier(sim, task, 5), Instant::now());
             fill(sim, task, time, 20).await;
             assert_eq!(sim.collect(task, batch).await.unwrap().count, 60);
-            assert!(began.elapsed() < secs(limit), "the {name} took {:?}", began.elapsed());
+            assert!(began.elapsed() < secs(30), "the {name} took {:?}", began.elapsed());
         }
         assert!(sim.counts(&sim.leader, task).await.pending > BACKLOG as u64);
         sim.wire.link.rate.store(0, Relaxed);

@@ -18,6 +18,10 @@ use crate::TaskKey;
 /// The most entries of other queues that a run reaches across, since reading a run reads every entry in it.
 const MAX_GAP: u64 = 16;
 
+/// Late reports that come this long after a run's last, and are of other buckets, begin a run of their own. A run goes into one job, so
+/// a batch that a collector waits for would else have to wait for an earlier backlog too.
+const PAUSE_SECS: u64 = 2;
+
 /// The bytes of reports in one *block* of the log. A backlog is drained a block at a time, for all tasks together, so
 /// that the entries which they share are read once. A larger block makes larger jobs, and takes more memory.
 pub const BLOCK_BYTES: u64 = 48 << 20;
@@ -168,6 +172,8 @@ impl Stretch {
 pub(super) struct Growth {
     pub run_bytes: u64,
     pub ends_with_block: bool,
+    /// After a [pause](PAUSE_SECS), it takes only reports of the same buckets.
+    pub keeps_buckets: bool,
 }
 
 /// What some runs come to together.
@@ -224,13 +230,16 @@ impl Queue {
             self.tail = new.run.last;
         }
         match self.runs.last() {
-            Some(Stretch { run, filter, .. })
+            Some(Stretch { run, filter, buckets })
                 if !(run.moved || new.run.moved)
                     && run.last == tail
                     && *filter == new.filter
                     && new.run.first - run.last <= MAX_GAP
                     && run.bytes + new.run.bytes <= growth.run_bytes
-                    && (!growth.ends_with_block || run.block() == new.run.block()) =>
+                    && (!growth.ends_with_block || run.block() == new.run.block())
+                    && (!growth.keeps_buckets
+                        || *buckets == new.buckets
+                        || new.run.since.time < run.until.time.plus(PAUSE_SECS)) =>
             {
                 self.runs.extend_last(&new);
                 if let Some(totals) = totals {
