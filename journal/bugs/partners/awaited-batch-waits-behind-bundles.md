@@ -1,0 +1,14 @@
+# An awaited batch waited behind the quiet tasks' backlog
+
+Found by a model tester, on real processes.
+
+**How it showed.** Among over 64 tasks, on a link of 500 kbit/s, five collectors asked for batches of 20 reports after an outage. None had come
+after 61 s and 3.5 MB. Under a Helper's quota, a collector's request did not help a quiet task either.
+
+**Cause.** Loads were packed in the order of tasks, and all bundles had one rank in the Helper's window. The lane asked what collectors wait
+for only while reports lay beyond the sweep's front, and saw only runs that were in no shipment yet.
+
+**Fix.** [A cursor](../../decisions/one-cursor-for-each-partner.md) lists awaited runs and jobs first, wherever they lie, and memory is kept free for them. A shipment that waits
+for the window asks each second which of its jobs are awaited, and sends those first, at a higher rank.
+
+**Test.** `on_a_narrow_link_an_awaited_batch_passes_a_backlog_of_bundles`. The tester's script had all five results after 8 s and 0.5 MB.
