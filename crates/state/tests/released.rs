@@ -26,8 +26,9 @@ const FORMAT_6: &[u8] = include_bytes!("../../../tests/fixtures/format-6.transcr
 const FORMAT_7: &[u8] = include_bytes!("../../../tests/fixtures/format-7.transcript");
 const FORMAT_8: &[u8] = include_bytes!("../../../tests/fixtures/format-8.transcript");
 
-/// The tags of the queries that only nodes at format 1 asked, which no node answers any more.
-const RETIRED_QUERIES: [u8; 2] = [16, 17];
+/// The tags of the queries that no node answers any more. Only nodes at format 1 asked the first two, and a node asked the others
+/// only of its own replicas.
+const RETIRED_QUERIES: [u8; 5] = [16, 17, 174, 175, 176];
 
 /// One thing that a released group did.
 enum Step {
