@@ -41,6 +41,7 @@ SLOW_SYNC_MS = 50
 # A drain is over if nothing has been pending for this long, although a killed node took some of the count with it.
 SETTLED_SECS = 5
 WINDOW_SECS = 10
+LINES_OF_A_LOAD = 10
 # A fleet that is to send this many is stopped by a signal.
 ENDLESS = 10**9
 
@@ -175,11 +176,17 @@ class Scenario:
             self.stop_helpers()
             self.watch.until(lambda samples: samples[-1].deferred > samples[0].deferred)
             fleets[0].process.send_signal(signal.SIGINT)
-        self.clusters.cores = (self.clusters.cores[0][: args.narrow], self.clusters.cores[1][: args.narrow])
+        wide = self.clusters.cores
+        self.clusters.cores = (wide[0][: args.narrow], wide[1][: args.narrow])
         self.clusters.up()
         fleets += self.send(args.capacity * (2 if self.name == "overload" else 1), ENDLESS)
         samples = self.watch.until(lambda samples: samples[-1].at - samples[0].at >= args.seconds)
         fleets[-1].process.send_signal(signal.SIGINT)
+        # The uploads under way still need their outcomes, which should not take long.
+        self.clusters.cores = wide
+        self.clusters.pin()
+        for node in self.clusters.leaders if self.name == "overload" else []:
+            run("mount", "-o", "remount,size=16g", node.data_dir)
         summaries = [fleet.summary() for fleet in fleets]
         self.until_summed(self.watch.sample().stored)
 
@@ -187,6 +194,10 @@ class Scenario:
             seconds = last.at - first.at
             return (last.stored - first.stored) / seconds, (last.summed - first.summed) / seconds
 
+        for before, now in itertools.pairwise(samples[:: len(samples) // LINES_OF_A_LOAD]):
+            line = "{:3.0f} s: stored {:.0f}/s, summed {:.0f}/s, pending {:.0f} MB, log {:.0f} MB"
+            sizes = now.pending_bytes / 1e6, now.log_bytes / 1e6
+            print(line.format(now.at - samples[0].at, *rates(before, now), *sizes), file=sys.stderr)
         first, last = samples[0], samples[-1]
         ends = ((a, next((b for b in samples if b.at >= a.at + WINDOW_SECS), None)) for a in samples)
         windows = [rates(a, b) for a, b in ends if b]
@@ -214,7 +225,7 @@ class Scenario:
         began = time.monotonic()
         batches = sum(check_totals(self.args.fleet or self.args.binary, folder, self.at) for folder in self.folders)
         figures |= {"collect_secs": time.monotonic() - began, "exact": batches}
-        return " ".join(f"{name}={round(value, 1 if value < 100 else 0):g}" for name, value in figures.items())
+        return " ".join(f"{name}={value:.{1 if value < 100 else 0}f}" for name, value in figures.items())
 
 
 def main() -> None:
@@ -225,7 +236,7 @@ def main() -> None:
     parser.add_argument("--slices", type=int, default=800)
     parser.add_argument("--pings", type=int, default=200_000, help="in a backlog")
     parser.add_argument("--rate", type=int, default=20_000, help="at which a backlog is stored")
-    parser.add_argument("--capacity", type=int, default=8000)
+    parser.add_argument("--capacity", type=int, default=6500)
     parser.add_argument("--narrow", type=int, default=2)
     parser.add_argument("--seconds", type=int, default=60, help="of a load, or of a profile")
     parser.add_argument("--disk-mb", type=int, default=3600, help="of each of the Leader's nodes, in overload")
