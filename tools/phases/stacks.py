@@ -25,7 +25,7 @@ KERNEL = {
 USER = {
     "computing: ciphers and checksums": r"aes|gcm|crc|sha256|sha512|blake|xxh",
     "computing: HPKE, Prio3 and handshakes": r"splitsum_crypto|aws_lc|25519|keccak|mlkem|prio::",
-    "computing: copying and allocating": r"mem(cpy|move|set|cmp)|alloc|^_?mi_|_rjem|free",
+    "computing: copying and allocating": r"mem(cpy|move|set|cmp)|alloc(?!::)|^_?mi_|_rjem|free",
     "computing: the rest": r"",
 }
 FUNCTIONS_LISTED = 40

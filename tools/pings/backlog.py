@@ -133,15 +133,16 @@ class Scenario:
             (WORK / "sync-ms").write_text(str(SLOW_SYNC_MS))
         # Collectors call the first node.
         victims = self.clusters.leaders[-1:] if self.name == "killed" else []
-        profiles = [self.args.perf] if self.args.perf else []
+        profiled = ["leaders", "helpers"] if self.args.perf else []
 
         def meanwhile(now: Sample) -> None:
             if victims and now.summed > before.summed + sum(accepted) / 3:
                 victims.pop().kill()
-            if profiles and returned.done():
-                pids = ",".join(str(node.pid) for node in self.clusters.leaders)
-                command = ["perf", "record", "-qg", "-e", "cpu-clock", "-F", "999", "-p", pids, "-o", profiles.pop()]
-                pool.submit(run, *command, "--", "sleep", self.args.seconds)
+            while profiled and returned.done():
+                side = profiled.pop()
+                pids = ",".join(str(node.pid) for node in getattr(self.clusters, side))
+                options = ["-qg", "-e", "cpu-clock", "-F", "999", "-p", pids, "-o", f"{self.args.perf}.{side}"]
+                pool.submit(run, "perf", "record", *options, "--", "sleep", self.args.seconds)
 
         with concurrent.futures.ThreadPoolExecutor() as pool:
             returned = pool.submit(self.clusters.up)
@@ -241,7 +242,7 @@ def main() -> None:
     parser.add_argument("--seconds", type=int, default=60, help="of a load, or of a profile")
     parser.add_argument("--disk-mb", type=int, default=3600, help="of each of the Leader's nodes, in overload")
     parser.add_argument("--set", action="append", default=[], metavar="SETTING=VALUE")
-    parser.add_argument("--perf", metavar="FILE", help="profile the Leader's nodes in a drain")
+    parser.add_argument("--perf", metavar="FILE", help="profile a drain, into FILE.leaders and FILE.helpers")
     parser.add_argument("--logs", type=Path, metavar="FOLDER", help="keep the nodes' logs")
     parser.add_argument("--inside", help=argparse.SUPPRESS)
     args = parser.parse_args()
