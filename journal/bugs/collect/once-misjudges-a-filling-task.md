@@ -14,4 +14,7 @@ Repeated: 2 of 2 each. Both controls pass.
 
 **Cost.** A batch that fills during that hold is given up to 2 s later. A Leader whose reports always wait longer, or one of 0.6.0, still gives exit code 1.
 
-**Test.** `tests/cases/collect/once-misjudges-a-filling-task`.
+**Later.** A model saw the case fail on a busy machine, where reports took over 2 s. The hold now goes on for up to 8 s, as an interval's does, if the Helper has
+answered a job in its first 2 s. It still ends within 2 s of a batch filling, and in an outage it is as short as it was. Reports that always take over 8 s still give exit code 1.
+
+**Tests.** `tests/cases/collect/once-misjudges-a-filling-task`, and `a_batch_that_fills_steadily_is_called_short_though_each_job_takes_seconds`.

@@ -573,3 +573,33 @@ fn a_job_that_expires_just_before_it_takes_its_places_overfills_no_batch() {
         });
     }
 }
+
+#[test]
+fn a_batch_that_fills_steadily_is_called_short_though_each_job_takes_seconds() {
+    let of_thousands =
+        |task: &mut TaskSpec| task.options = |_| TaskOptions { batch_size: Some(5000), ..Default::default() };
+    each_draft_with(of_thousands, async |sim, task| {
+        let trickle = async {
+            loop {
+                sim.store(task, sim.past(task).0, 1).await;
+                sleep(secs(1) / 5).await;
+            }
+        };
+        let watch = async {
+            for (delay, said, within) in [(3, "enough valid reports", 8), (1000, "still being verified", 3)] {
+                _ = sim.wire.always(move || Act::Delay(secs(delay)));
+                sleep(secs(20)).await;
+                for _ in 0..5 {
+                    let began = tokio::time::Instant::now();
+                    let detail = sim.ask_for_batch(task, 1).await.unwrap_err().detail;
+                    assert!(
+                        detail.ends_with(said) && began.elapsed() < secs(within),
+                        "{detail}: {:?}",
+                        began.elapsed()
+                    );
+                }
+            }
+        };
+        tokio::select! { biased; () = watch => {}, _ = trickle => {} }
+    });
+}

@@ -10,21 +10,24 @@ use state::{
     GroupId,
     control::{AssignBatch, BatchError, FindBatch, FindSuccessor, Places, ReadPlaces},
 };
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use transport::Stage;
 
 use super::{
     census::{Censuses, last_report_of},
+    jobs::PENDING_HOLD,
     progress::CollectionState,
 };
 use crate::{
     core::{Core, metadata::KnownTask},
     error::{RequestError, TransientError},
     leader::aggregation::places::settle,
+    ledger::jobs_answered,
 };
 
-/// Under steady uploads some report is always pending. A request is held for up to this long, until those before it have ended.
-const PENDING_HOLD: Duration = Duration::from_secs(2);
+/// Under steady uploads some report is always pending, so a request is held until those before it have ended. Each time that
+/// it has waited this long, it looks for a full batch.
+const LOOK_EVERY: Duration = Duration::from_secs(2);
 
 /// The buckets of the batch that the request in `body` has or now gets, or else why there is none. `job` is the ID that the
 /// collector has chosen, if it has.
@@ -69,7 +72,14 @@ pub(super) async fn assign(
             census.outlast_pending(core, task.key, due).await
         };
         if found.is_none() && may_hold && census.fill(dated).pending > 0 {
-            if let Ok(Ok(())) = timeout(PENDING_HOLD, outlast).await {
+            let has_outlasted = async {
+                tokio::select! {
+                    biased;
+                    outcome = outlast => outcome.is_ok(),
+                    _ = until_full_or_stuck(core, &find) => false,
+                }
+            };
+            if timeout(PENDING_HOLD, has_outlasted).await == Ok(true) {
                 settle_all(core, task).await?;
                 lack = CollectionState::NoFullBatch { stage: Stage::Short, has_ended: false };
             }
@@ -81,6 +91,16 @@ pub(super) async fn assign(
     }
     let batch = core.propose_idempotent(GroupId::CONTROL, &AssignBatch(task.key, query)).await?;
     Ok(batch.map(BatchNumber::interval).ok_or(lack))
+}
+
+/// Returns once the query has a batch, or at the first look if the Helper has answered no job by then.
+async fn until_full_or_stuck(core: &Core, find: &FindBatch) -> Result<(), TransientError> {
+    let (before, ()) = tokio::join!(jobs_answered(core, find.0), sleep(LOOK_EVERY));
+    let is_moving = jobs_answered(core, find.0).await? > before?;
+    while is_moving && core.read(GroupId::CONTROL, find).await?.is_none() {
+        sleep(LOOK_EVERY).await;
+    }
+    Ok(())
 }
 
 /// Takes back the places of closed jobs, and returns whether that leaves none held.
