@@ -6,7 +6,7 @@ logs of its nodes. Starved of processor time alone, the test passed. With 400 ms
 **Cause.** Both full nodes handed all their groups to the third at once. Its votes queued for its disk, so the full voters stood before it had won. One that won handed
 over again, and those votes kept the disks busy. Storing every vote was suspected, but release 0.8.0 does it too.
 
-**Fix.** A leader whose disk is only full hands over at once only if the others are a fit quorum without it. Otherwise no leader could admit an upload, and any can drain a backlog. It still
+**Fix.** A leader whose disk is only full hands over at once only if the others are a quorum with room, even a slow one. Otherwise no leader could admit an upload, and any can drain a backlog. It still
 gives a group back to its preferred node.
 
 | An idle Leader, two disks filled, 220 ms a sync | Elections won in 75 s |

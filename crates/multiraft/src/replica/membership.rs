@@ -198,9 +198,10 @@ impl Reconciler<'_> {
         // A full disk still drains a backlog, and no leader could take more unless the others have room without this one. A
         // handover would gain nothing, and on slow disks a full voter may win the election that follows, again and again.
         let disk = &self.context.disk;
+        let has_room = |id: &ReplicaId| group.follower(*id).is_some_and(|one| one.fit_acks > 0);
         let must_go = is_sick
             || !disk.works()
-            || (!disk.healthy() && self.replica.can_be_spared(self.context, &group.followers))
+            || (!disk.healthy() && is_quorum(group.stored.membership(), has_room))
             || !self.replica.is_trusted()
             || !group.voters.contains(&self.replica.id);
         let transferee = if must_go {
