@@ -11,7 +11,8 @@ keeps its log for twenty checkpoint intervals for a follower that is alive, has 
 The case met this seldom. A lane's last reports leave its log up to 45 s after their upload, and the spare comes after about 45 s. The spare must also have a few megabytes to lose: in the usual run it
 has 116 MB, and a backlog makes it full, for which a leader keeps nothing. The failures had 130 and 132 MB. The first guess, that the stored votes or the answers only once synced were to blame, was wrong.
 
-**Fix.** A leader notes which entry a follower has refused. While that follower still needs the entry from the log, it holds the log no longer than a silent one does.
+**Fix.** A leader notes which entry a follower has refused. While that follower still needs the entry from the log, it holds the log no longer than a silent one does. The leader then also
+takes a checkpoint in each interval, though a large state would wait for three. Without that, a third of the case's runs took about 80 s, and not 35.
 
 **Rejected.** Keeping no log for any learner that is down to its reserve. Control's learner usually is, and one that is slower than the checkpoints would get one snapshot after another.
 
