@@ -65,3 +65,22 @@ fn a_valid_report_outlasts_minutes_in_which_only_it_is_refused() {
         },
     );
 }
+
+#[test]
+#[should_panic = "the batch waits"]
+fn a_report_that_is_always_refused_spares_its_batch_though_no_other_job_follows() {
+    each_foreign_draft(
+        |_| (),
+        async |sim, task| {
+            let (time, _) = sim.past(task);
+            sim.store(task, time, 3).await;
+            sim.drain(task).await;
+            let refused = sim.reports(task, time, 1);
+            sim.wire.poison.lock().insert(refused[0].id);
+            sim.deliver(&refused).await;
+            sleep(secs(900)).await;
+            assert!(sim.advises_settling());
+            assert_eq!(sim.counts(&sim.leader, task).await.pending, 0, "the batch waits");
+        },
+    );
+}
