@@ -18,7 +18,10 @@ pub(super) async fn unless_switched<T, E, Look: Future<Output = Result<bool, E>>
         if is_switched().await? {
             return Ok(None);
         }
-        let Some(left) = lifetime.checked_sub(began.elapsed()).filter(|left| !left.is_zero()) else {
+        let took = began.elapsed();
+        // However slow the store is or has been, no look serves for longer than that after its end.
+        lifetime = lifetime.min(took + SWITCH_CHECK);
+        let Some(left) = lifetime.checked_sub(took).filter(|left| !left.is_zero()) else {
             // A store that is always this slow must not keep the ping from leaving.
             lifetime *= 2;
             continue;
@@ -62,6 +65,23 @@ mod tests {
             is_off.set(true);
             advance(10 * SWITCH_CHECK).await;
             assert_eq!(watched.await, Ok(None));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_upload_takes_no_step_over_a_second_after_an_opt_out_although_looks_have_been_slow() {
+        for opt_out in (1..60).map(|halves| halves * SWITCH_CHECK / 2) {
+            let began = Instant::now();
+            let look = || async {
+                sleep(Duration::from_millis(if began.elapsed().as_secs() < 15 { 4200 } else { 1 })).await;
+                Ok::<_, ()>(began.elapsed() >= opt_out)
+            };
+            let upload = async {
+                while began.elapsed() <= opt_out + SWITCH_CHECK {
+                    sleep(SWITCH_CHECK / 10).await;
+                }
+            };
+            assert_eq!(unless_switched(look, upload).await, Ok(None), "{opt_out:?}");
         }
     }
 
