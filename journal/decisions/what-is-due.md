@@ -17,7 +17,7 @@ one with a mark has a withheld or a crossing batch among its own slices.
 | Which way is a time inside a bucket rounded? | Down would add a bucket that 0.8.0 left out. Refusing would break `--from "7d ago"`. | Up. |
 
 **What it cannot know.** Reports that are dated before their slice was added are due only once a batch shows some. Nothing shows what time the next numbered batch has, so
-that [marks all time that has not expired](../bugs/results/backlog-of-a-sized-task-goes-unmarked.md).
+that gives [a note on all time that has not expired](../bugs/results/backlog-of-a-sized-task-goes-unmarked.md).
 
 **Cost.** For 200,000 lines of a small ping, 100 MB in all, one run each of a development build on a busy machine took 1.4 s of CPU in place of 0.7 s.
 With `--compare` it took 3.1 s in place of 0.8 s, and 420 MB in place of 48 MB, since one stratum held 50,000 hours. Sixteen lines take 0.05 s.

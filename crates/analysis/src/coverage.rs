@@ -40,7 +40,7 @@ pub(crate) struct Coverage {
     /// From the first place that a skip names to the last.
     skipped: Option<Range<u64>>,
     /// The first place that was skipped and may have had reports. Time from before a task existed is skipped too, as expired.
-    pub first_given_up: Option<u64>,
+    first_given_up: Option<u64>,
 }
 
 impl Coverage {
@@ -67,6 +67,12 @@ impl Coverage {
 
     pub(crate) fn batches(&self) -> impl DoubleEndedIterator<Item = &Kept> {
         self.batches.values()
+    }
+
+    /// The first time at which its lines show that it may have had reports.
+    pub(crate) fn beginning(&self, is_numbered: bool) -> Option<u64> {
+        let given_up = self.first_given_up.filter(|_| !is_numbered);
+        self.batches().map(|it| it.reports().start).chain(given_up).min()
     }
 
     /// From the first place that a line names to the last.

@@ -31,12 +31,14 @@ enum Lack {
     Unsaved,
     /// Others have, and this one has no batch.
     Behind,
-    /// A numbered batch that is not saved may have reports of this time, although its neighbours have none.
+    /// A numbered batch that is missing may have reports of this time, although its neighbours have none.
     Unordered,
     /// Its batch has reports of other periods too.
     Crossing,
     /// Its batch is left out for want of its file.
     Ungiven,
+    /// A numbered batch after the last saved one may have reports of this time. Nothing shows that there is one, so it marks no figure.
+    Unsettled,
 }
 
 /// What one figure lacks, or one row of the table in one period.
@@ -67,6 +69,9 @@ impl Table {
             let mut marks = BTreeSet::new();
             for (lack, time) in calendar.lacks(name, origin, coverage) {
                 lacks.entry(lack).or_default().push((time.start, name.to_string()));
+                if lack == Lack::Unsettled {
+                    continue;
+                }
                 let first = task.question.period_at(time.start).expect("a lack is in the span").start;
                 marks.extend(periods.range(first..time.end).map(|&period| (period, lack <= Lack::Unsaved)));
             }
@@ -124,9 +129,10 @@ impl Table {
                 Lack::Hole => format!("INCOMPLETE: batches were skipped or are not among the files (gaps: {count}; {first})"),
                 Lack::Unsaved => format!("INCOMPLETE: some of the time is before the first saved batch or after the last ({first})"),
                 Lack::Behind => format!("these slices or versions have no batch of their own for some of the time: {names}"),
-                Lack::Unordered => format!("numbered batches are not filled in the order of time, so later or missing ones may have reports of any time that had not expired ({first})"),
+                Lack::Unordered => format!("numbered batches are not filled in the order of time, so the missing ones may have reports of any time that had not expired ({first})"),
                 Lack::Crossing => format!("{count} of the batches cross an edge of the span or of a period, and count whole where they begin ({first})"),
                 Lack::Ungiven => format!("left out, since no given file has their version: batches of {names}"),
+                Lack::Unsettled => format!("numbered batches are not filled in the order of time, so any after the last saved one may add to the figures from {} on", date(*start)),
             }
         })
     }
@@ -148,10 +154,9 @@ impl<'a> Calendar<'a> {
         let mut calendar = Self { task, reported: reported.unwrap_or_default(), beginnings: BTreeMap::new() };
         for (name, version, coverage) in given() {
             let added = task.lives(name).map(|life| calendar.added(version, &life)).min().unwrap_or(0);
-            let given_up = coverage.first_given_up.filter(|_| calendar.numbered(version).is_none());
+            let own = coverage.beginning(calendar.numbered(version).is_some());
             let beginning = calendar.beginnings.entry(added).or_insert(added);
-            *beginning =
-                coverage.batches().map(|it| it.reports().start).chain(given_up).fold(*beginning, u64::min);
+            *beginning = own.into_iter().fold(*beginning, u64::min);
         }
         calendar
     }
@@ -206,10 +211,12 @@ impl<'a> Calendar<'a> {
         // A report may wait for any number of batches, until it expires. A question with no end is about the saved ones.
         let longest_wait =
             self.task.versions[version].file.traits().shortest_expiry_secs().unwrap_or(u64::MAX);
-        let unsaved = edges.iter().chain(&holes).filter(|it| numbered.is_some() && !it.is_empty());
-        let unsaved = unsaved.filter(|it| it.end < u64::MAX || question.end.or(question.every).is_some());
-        let unordered = unsaved.map(|it| {
-            (Lack::Unordered, it.start.saturating_sub(longest_wait)..it.end.saturating_add(longest_wait))
+        let [earlier, later] = &edges;
+        let missing = holes.iter().chain([earlier]).map(|time| (Lack::Unordered, time));
+        let later = question.end.or(question.every).map(|_| (Lack::Unsettled, later));
+        let unsaved = missing.chain(later).filter(|(_, time)| numbered.is_some() && !time.is_empty());
+        let unordered = unsaved.map(|(lack, it)| {
+            (lack, it.start.saturating_sub(longest_wait)..it.end.saturating_add(longest_wait))
         });
         let unordered = Vec::from_iter(unordered.filter_map(|lack| within(&asked, lack)));
         let edges = edges.into_iter().filter_map(|edge| common(&edge, &asked));

@@ -146,17 +146,23 @@ impl<'a> Saved<'a> {
         Ok(())
     }
 
-    /// The seconds in which a slice may have existed. One of which its file says nothing may have lasted as long as any.
+    /// The seconds in which a slice may have existed. One of which its file says nothing may be newer than the file. So only its lines
+    /// tell when it began, and it may have lasted as long as any.
     pub(crate) fn lives(&self, name: &SliceName) -> impl Iterator<Item = Range<u64>> + use<> {
-        let deleted = self.deleted.get(name).cloned();
-        let traits = match &self.slices[name].0 {
-            Origin::Listed(_, slice) => Some(slice.traits()),
-            Origin::Unlisted(version, _) if deleted.is_none() => Some(self.versions[*version].file.traits()),
-            _ => None,
-        };
+        let (deleted, (origin, coverage)) = (self.deleted.get(name).cloned(), &self.slices[name]);
         let life =
             |it: LeaderTraits| it.added_at.map_or(0, |at| at.0)..it.ends_at.map_or(u64::MAX, |at| at.0);
-        deleted.into_iter().chain(traits.map(life))
+        let latest = match origin {
+            Origin::Listed(_, slice) => Some(life(slice.traits())),
+            Origin::Unlisted(version, _) if deleted.is_none() => {
+                let file = self.versions[*version].file;
+                let (whole, is_numbered) = (life(file.traits()), file.parameters().is_leader_selected());
+                let after_expired = || coverage.places().filter(|_| !is_numbered).map(|it| it.end);
+                Some(coverage.beginning(is_numbered).or_else(after_expired).unwrap_or(whole.start)..whole.end)
+            }
+            _ => None,
+        };
+        deleted.into_iter().chain(latest)
     }
 
     /// Whether `id` is that of the slice `name`, as far as the files can tell.

@@ -108,6 +108,16 @@ fn ask_files(files: &[PublicFile], lines: &[String], question: &Question) -> Res
     analyze(files, &[folder.path().into()], question)
 }
 
+/// The hour from which the notes say that later numbered batches may add to the figures.
+fn unsettled_from(notes: &[String]) -> Option<u64> {
+    let date =
+        notes.iter().find_map(|it| it.split_once("may add to the figures from ")?.1.strip_suffix(" on"))?;
+    Some(
+        humantime::parse_rfc3339(date).unwrap().duration_since(std::time::UNIX_EPOCH).unwrap().as_secs()
+            / HOUR,
+    )
+}
+
 fn quantile(percent: f64) -> Question {
     Question { quantiles: vec![percent.try_into().unwrap()], ..Question::default() }
 }

@@ -57,7 +57,7 @@ impl SliceList {
         self.deleted = earlier.list.as_ref().map(|list| list.deleted.clone()).unwrap_or_default();
         for slice in earlier.slices().filter(|it| !self.slices.contains_key(&it.name.key())) {
             let LeaderTraits { added_at, ends_at, .. } = slice.traits();
-            let (start, end) = (added_at.unwrap_or_default(), ends_at.unwrap_or(now));
+            let (start, end) = (added_at.unwrap_or_default(), ends_at.unwrap_or(now).min(now));
             let life = self.deleted.entry(slice.name.key()).or_insert((start, end));
             *life = (life.0.min(start), life.1.max(end));
         }

@@ -187,6 +187,7 @@ fn whole_days_are_compared_with_a_mark_since_the_shares_may_have_changed_within_
 }
 
 #[test]
+#[should_panic(expected = "has no mark")]
 fn an_hour_is_marked_while_a_later_numbered_batch_may_have_more_of_it() {
     let mut task = rate();
     task.options.batch_size = Some(100);
@@ -200,14 +201,39 @@ fn an_hour_is_marked_while_a_later_numbered_batch_may_have_more_of_it() {
 }
 
 #[test]
-fn a_numbered_tasks_hour_loses_that_mark_once_any_other_report_of_it_would_have_expired() {
+fn a_missing_numbered_batch_marks_figures_and_one_that_may_yet_come_gives_a_note_until_the_expiry() {
     let mut task = rate();
     task.options.batch_size = Some(100);
     let (file, tasks) = publish(&task, &[("", 0..NEVER)]);
-    let lines = numbered(&tasks[0], &[(0..1, 1), (1..2, 1), (EXPIRY_HOURS + 1..EXPIRY_HOURS + 2, 1)]);
-    let ask = |question| marks(ask_files(std::slice::from_ref(&file), &lines, &question));
-    assert_eq!(ask(hourly()), [WHOLE, LACKS_ONE, LACKS_ONE]);
-    assert_eq!(ask(Question::default()), [WHOLE]);
+    let lines = numbered(&tasks[0], &[0, 1, 2, EXPIRY_HOURS + 1].map(|hour| (hour..hour + 1, 1)));
+    let ask = |lines: &[_], question| {
+        let answer = ask_files(std::slice::from_ref(&file), lines, &question);
+        (unsettled_from(&answer.as_ref().unwrap().notes), marks(answer))
+    };
+    let until = |hour| Question { end: Some(hour * HOUR), ..hourly() };
+    assert_eq!(ask(&lines, until(3)), (Some(1), vec![WHOLE; 3]));
+    assert_eq!(ask(&lines, until(1)), (None, vec![WHOLE]));
+    assert_eq!(ask(&lines, Question::default()), (None, vec![WHOLE]));
+    assert_eq!(ask(&[0, 1, 3].map(|at| lines[at].clone()), until(1)), (None, vec![LACKS_ONE]));
+}
+
+#[test]
+fn a_slice_that_is_deleted_before_its_planned_end_is_due_no_longer() {
+    let (file, tasks) = publish(&rate(), &[("DE", 999..2000), ("IS", 999..2000)]);
+    let (pruned, _) = publish_after(Some(&file), &rate(), &[("DE", 999..2000)]);
+    let lines = batches(&tasks, &[(0, 999..1000, 1), (0, 1000..1001, 1)]);
+    assert_eq!(marks(ask_files(&[pruned], &lines, &hourly())), [LACKS_ONE, WHOLE]);
+}
+
+#[test]
+fn a_label_that_is_newer_than_the_file_is_due_from_its_first_report() {
+    let (_, tasks) = publish(&rate(), &[("DE", 0..NEVER), ("NO", 1..NEVER)]);
+    let (old, _) = publish(&rate(), &[("DE", 0..NEVER)]);
+    let mut lines = vec![Row::new(&tasks[1], hours(0..1), Err(&Gap::Expired), &[]).line()];
+    lines.extend(batches(&tasks, &[(0, 0..1, 1), (0, 1..2, 1), (0, 2..3, 1), (1, 1..2, 1)]));
+    let ask = |lines| marks(ask_files(std::slice::from_ref(&old), lines, &hourly()));
+    assert_eq!([ask(&lines), ask(&lines[1..])], [[WHOLE, WHOLE, LACKS_ONE]; 2]);
+    assert_eq!(ask(&lines[..4]), [WHOLE, LACKS_ONE, LACKS_ONE]);
 }
 
 #[test]

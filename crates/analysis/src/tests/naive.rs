@@ -120,7 +120,13 @@ fn question(file: &PublicFile, rng: &mut StdRng) -> Question {
 }
 
 /// Checks one figure, and returns whether it is marked.
-fn check(figure: &Figure, question: &Question, batches: &[Collected], is_numbered: bool) -> bool {
+fn check(
+    figure: &Figure,
+    question: &Question,
+    notes: &[String],
+    batches: &[Collected],
+    is_numbered: bool,
+) -> bool {
     let saved = || batches.iter().filter(|it| !it.is_withheld);
     let [from, to] = [question.start, question.end].map(|time| time.map(|it| it.div_ceil(HOUR)));
     let hours = match figure.period.zip(question.every) {
@@ -147,7 +153,12 @@ fn check(figure: &Figure, question: &Question, batches: &[Collected], is_numbere
     assert_eq!(shown, sum(&mut begun.flat_map(|it| &it.reports)), "each saved batch counts once: {figure:?}");
 
     let is_marked = figure.incomplete || figure.missing_slices > 0;
-    let dated = batches.iter().filter(feeds).flat_map(|it| &it.reports);
+    // The note stands in for a mark only as to the numbered batches that follow their slice's last saved one.
+    let is_noted = is_numbered && unsettled_from(notes).is_some_and(|hour| hour < hours.end);
+    let is_later =
+        |at: usize| batches[at..].iter().all(|it| it.is_withheld || it.labels != batches[at].labels);
+    let due = batches.iter().enumerate().filter(|&(at, _)| !(is_noted && is_later(at))).map(|it| it.1);
+    let dated = due.filter(feeds).flat_map(|it| &it.reports);
     let exact = sum(&mut dated.filter(|it| hours.contains(&it.hour)));
     assert!(is_marked || shown == exact, "it is {exact:?}, and has no mark: {figure:?}");
 
@@ -186,12 +197,14 @@ fn each_figure_is_exact_or_marked_for_a_cause_in_whatever_order_and_however_ofte
             copies.shuffle(rng);
             files.reverse();
             assert_eq!(ask_files(&files, &copies, &question).map_err(|error| error.to_string()), answer);
-            let figures = answer.map(|it| it.figures).unwrap_or_else(|error| {
+            let Answer { figures, notes } = answer.unwrap_or_else(|error| {
                 assert!(error.starts_with("no saved batch"), "{error}");
-                Vec::new()
+                Answer::default()
             });
             let is_numbered = files[0].parameters().is_leader_selected();
-            figures.iter().for_each(|it| seen[usize::from(check(it, &question, &batches, is_numbered))] += 1);
+            figures
+                .iter()
+                .for_each(|it| seen[usize::from(check(it, &question, &notes, &batches, is_numbered))] += 1);
         }
     }
     assert!(seen.iter().all(|&count| count > 5000), "{seen:?} were unmarked and marked");

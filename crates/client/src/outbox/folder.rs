@@ -14,19 +14,15 @@ use super::{Item, Queue, Store, files, lock::Lock, queue::BLOCK_BYTES, turn::Tur
 
 /// The reserve grows by this much at a time, so that few calls of `record` write to it.
 const RESERVE_STEP: u64 = 16 << 10;
-/// How often a busy lock is tried.
+/// How often a busy lock is tried, by a caller whose wait has an end. That gives it no place in the line of those who wait.
 const LOCK_RETRY: Duration = Duration::from_millis(1);
-/// How long an outbox waits for it. Each holder has it for two syncs, unless it is suspended, but many may take turns on a slow disk.
-const LOCK_PATIENCE: Duration = Duration::from_secs(30);
-/// How often a caller that waits can heed its signals.
-const SIGNAL_CHECK: Duration = Duration::from_millis(50);
 
 /// One task's folder.
 #[derive(Clone, Debug)]
 pub(crate) struct Folder {
     path: PathBuf,
-    /// How long a change waits for the lock.
-    patience: Duration,
+    /// How long a change waits for the lock, unless that has no end.
+    patience: Option<Duration>,
     /// Whether a queue that was read in part shows that it lacks nothing.
     is_whole: fn(&Queue) -> bool,
     /// The reserve serves a queue of this length, however short it is now.
@@ -37,11 +33,11 @@ impl Folder {
     pub(crate) fn create(path: &Path) -> io::Result<Self> {
         let path = std::path::absolute(path)?;
         files::create_folder(&path)?;
-        Ok(Self { path, patience: LOCK_PATIENCE, is_whole: |_| false, least_bytes: 0 })
+        Ok(Self { path, patience: None, is_whole: |_| false, least_bytes: 0 })
     }
 
     pub(crate) fn with_patience(self, patience: Duration) -> Self {
-        Self { patience, ..self }
+        Self { patience: Some(patience), ..self }
     }
 
     pub(crate) fn with_proof(self, is_whole: fn(&Queue) -> bool) -> Self {
@@ -128,7 +124,7 @@ impl Folder {
 
     /// Changes the queue atomically and durably.
     fn rewrite<T>(&self, change: impl FnOnce(&mut Queue) -> T) -> io::Result<T> {
-        let _lock = self.lock_within(self.patience)?;
+        let _lock = self.patience.map_or_else(|| self.lock(|| Ok(())), |wait| self.lock_within(wait))?;
         let mut queue = self.read()?;
         let result = change(&mut queue);
         self.replace(&queue)?;
@@ -190,12 +186,9 @@ impl Folder {
     }
 
     fn lock(&self, mut on_signal: impl FnMut() -> io::Result<()>) -> io::Result<Lock> {
-        let began = Instant::now();
         loop {
-            match self.lock_within(SIGNAL_CHECK) {
-                Err(busy) if busy.kind() == ErrorKind::WouldBlock && began.elapsed() < self.patience => {
-                    on_signal()?
-                }
+            match self.or_afresh(|| Lock::take(&self.path.join("queue.lock"), File::lock)) {
+                Err(error) if error.kind() == ErrorKind::Interrupted => on_signal()?,
                 locked => return locked,
             }
         }
@@ -253,6 +246,8 @@ impl Store for Folder {
 
 #[cfg(test)]
 mod tests {
+    use std::thread::ScopedJoinHandle;
+
     use dap::{Measurement, ReportId};
 
     use super::*;
@@ -269,16 +264,41 @@ mod tests {
         }
     }
 
-    #[test]
-    fn a_record_and_a_flush_fail_and_change_nothing_while_another_keeps_the_lock() {
+    /// Calls `meanwhile` with the lock held, and with the threads of a record and a flush that need it.
+    fn while_locked(meanwhile: impl FnOnce([&ScopedJoinHandle<'_, io::Result<()>>; 2])) {
         let dir = tempfile::tempdir().unwrap();
-        let folder = Folder::create(dir.path()).unwrap().with_patience(3 * SIGNAL_CHECK);
+        let folder = Folder::create(dir.path()).unwrap();
         let item = Item { id: ReportId([1; 16]), time: None, measurement: Measurement::Sum(1) };
-        folder.append(&item, 1000, || Ok(())).unwrap();
-        let _held = folder.lock_within(Duration::ZERO).unwrap();
-        assert_eq!(folder.append(&item, 1000, || Ok(())).unwrap_err().kind(), ErrorKind::WouldBlock);
-        assert_eq!(folder.rewrite(|queue| queue.items.clear()).unwrap_err().kind(), ErrorKind::WouldBlock);
+        std::thread::scope(|scope| {
+            let _held = folder.lock_within(Duration::ZERO).unwrap();
+            let record = scope.spawn(|| folder.append(&item, 1000, || Ok(())));
+            let flush = scope.spawn(|| folder.rewrite(|_| ()));
+            meanwhile([&record, &flush]);
+        });
         assert_eq!(folder.read().unwrap().items(), [item]);
+    }
+
+    /// One that only tries the lock now and then hardly ever finds it free among busy threads.
+    #[test]
+    #[cfg(target_os = "linux")]
+    fn a_record_and_a_flush_wait_in_the_kernels_line() {
+        while_locked(|_| {
+            let (pid, began) = (format!(" {} ", std::process::id()), Instant::now());
+            let waits = |line: &&str| line.contains("->") && line.contains(&pid);
+            while fs::read_to_string("/proc/locks").unwrap().lines().filter(waits).count() < 2 {
+                assert!(began.elapsed() < Duration::from_secs(120), "they have never stood in line");
+                std::thread::sleep(LOCK_RETRY);
+            }
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "it still waits")]
+    fn an_outbox_gives_up_on_a_suspended_holder_as_soon_as_a_recorder_does() {
+        while_locked(|calls| {
+            std::thread::sleep(Duration::from_secs(6));
+            assert!(calls.iter().all(|it| it.is_finished()), "it still waits");
+        });
     }
 
     #[test]

@@ -10,8 +10,7 @@ use crate::{
     metric::{Metric, Value},
 };
 
-/// One task's outbox. Threads and processes may share its folder. If one is suspended while it has the folder's lock, the others'
-/// calls fail with [`io::ErrorKind::WouldBlock`] after 30 s.
+/// One task's outbox. Threads and processes may share its folder.
 pub struct Outbox {
     client: Client,
     pub(super) folder: Folder,
@@ -51,7 +50,7 @@ impl Outbox {
         self.try_record_measurement(measurement, time, || Ok(()))
     }
 
-    /// Like [`Self::record_measurement`], but calls `on_signal` now and then while it waits for another process. An error
+    /// Like [`Self::record_measurement`], but calls `on_signal` if a signal comes while it waits for another process. An error
     /// of that ends the call, with nothing stored.
     pub fn try_record_measurement(
         &self,
