@@ -247,9 +247,9 @@ impl DapEndpoint {
         // The rare actions are boxed, so that an upload's future stays small.
         match action {
             Action::Upload => {
-                let is_small =
-                    request.body.size_hint().exact().is_some_and(|len| len <= BATCHED_BYTES as u64);
-                leader().uploads.check_room(&cache, is_small)?;
+                // A larger one waits its turn for memory before it is read.
+                let small_bytes = request.body.size_hint().exact().filter(|&len| len <= BATCHED_BYTES as u64);
+                leader().uploads.check_room(&cache, small_bytes.unwrap_or(0) as usize)?;
                 self.upload(&leader().uploads, request).await
             }
             Action::Collect(job) => Box::pin(self.create_collection_job(leader(), job, request)).await,
