@@ -16,6 +16,8 @@ cost 109 to 112 µs, against 90 to 108 before, and over a third of the key excha
 The second refused small uploads once under a 64th of their memory was left. A model tester found that bulk uploads could take that part, and so shut out one in nine of a quiet
 task's reports, which would have fitted. Each upload is now judged by its own length (the case `bulk-shuts-out-a-report-that-fits`).
 
+**Gain.** Side by side in debug builds on a busy machine, a refusal of 19 KB cost the Leader's nodes 68 µs against 95, their idle work included. That is one pair.
+
 **Cost.** The ledger counts such a refusal as one, in the bucket in which it came, however many reports it held. While there is no room, a report that would be refused for good gets 503 too.
 
 **What is open.** A client that does not ask first still sends its body, and thousands of them can fill a node's link. Only a slow refusal would hold them back, and a refusal is
