@@ -181,6 +181,7 @@ pub(crate) enum Tag {
     ReadFormat = 182,
     JoinWithKey = 183,
     ReadOwners = 184,
+    ReadBacklogToMove = 185,
     NoteRisk = 186,
     LoseBuckets = 187,
     IsIncomplete = 188,
