@@ -1,12 +1,15 @@
 //! The order in which a backlog of many tasks drains, and what that reads.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::{
+    num::NonZeroU32,
+    sync::{Arc, atomic::Ordering::Relaxed},
+};
 
 use dap::{Draft, Time, Vdaf};
 use futures::future::join_all;
 use state::{
     GroupId,
-    control::Limits,
+    control::{ChangePartner, Limits, PartnerChange},
     lane::{CreateJob, Move, ReadBacklog},
 };
 use tokio::time::{Instant, sleep};
@@ -147,6 +150,26 @@ fn a_partner_that_hangs_holds_up_only_its_own_backlog() {
         took
     });
     assert!(beside_hung < 2 * beside_working, "{beside_hung:?} against {beside_working:?}");
+}
+
+#[test]
+fn the_reports_of_a_partner_that_answers_but_takes_next_to_nothing_are_moved_out_of_the_way() {
+    with_memory(12, 2, &[&WIDE], async |sim, partners| {
+        let (time, change) = (sim.past(&partners[0][0]).0, PartnerChange::MaxRate(NonZeroU32::new(1)));
+        sim.helper.order(&ChangePartner { partner: "q1".into(), change }).await.unwrap();
+        // The first uploads overdraw the quota by minutes.
+        for each in [30, 1] {
+            sleep(secs(5)).await;
+            upload(sim, &partners[0][..USED / 2], time, each, 1).await;
+        }
+        let finished = upload(sim, partners[1], time, 10, 10).await as u64;
+        let pinned = || over_lanes(sim, |lane| sim.leader.group(lane, |it| it.pinned_bytes() as u64));
+        sleep(secs(30)).await;
+        assert!(pinned() > finished, "the slow partner has caught up");
+        sleep(secs(45)).await;
+        assert!(pinned() < finished / 2 && sim.counts(&sim.leader, &partners[0][0]).await.pending > 0);
+        drain(sim, partners[0]).await;
+    });
 }
 
 #[test]
