@@ -54,6 +54,8 @@ pub(crate) const OVERDUE_AFTER: Duration = Duration::from_secs(120);
 /// Which jobs go first. A job never waits for room that those of a later rank hold.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Rank {
+    /// It is both of the next two.
+    SmallAndAwaited,
     /// Its task has at most [`SMALL_TASK`] to send.
     Small,
     /// A collector waits for its reports.

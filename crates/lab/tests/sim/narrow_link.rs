@@ -124,6 +124,29 @@ fn pass_a_backlog(after_secs: u64) {
 }
 
 #[test]
+fn an_awaited_batch_passes_the_backlog_of_many_small_tasks() {
+    scenario(Setup::new([TaskSpec::new(Draft::V18); 21]), async |sim| {
+        let (tasks, node) = (sim.tasks(), sim.leader.ids()[0]);
+        let (time, batch) = earlier(sim, &tasks[0], 5);
+        *sim.wire.link_fails.lock() = Some("refused");
+        for (at, task) in tasks.iter().enumerate() {
+            sim.upload(node, &sim.reports(task, time, if at == 20 { 20 } else { 300 })).await;
+        }
+        sleep(secs(10)).await;
+        sim.wire.link.rate.store(RATE, Relaxed);
+        *sim.wire.link_fails.lock() = None;
+        sleep(secs(20)).await;
+        let ((time, later), began) = (earlier(sim, &tasks[20], 4), Instant::now());
+        sim.upload(node, &sim.reports(&tasks[20], time, 20)).await;
+        for batch in [later, batch] {
+            assert_eq!(sim.collect(&tasks[20], batch).await.unwrap().count, 20);
+        }
+        assert!(began.elapsed() < secs(30), "{:?}", began.elapsed());
+        sim.wire.link.rate.store(0, Relaxed);
+    });
+}
+
+#[test]
 fn after_an_outage_the_oldest_of_the_awaited_batches_come_first() {
     const BUCKETS: u64 = 4;
     scenario(Setup::new([TaskSpec::new(Draft::V18); 3]), async |sim| {
