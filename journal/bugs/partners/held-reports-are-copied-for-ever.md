@@ -14,7 +14,8 @@ keep on disk, once for the jobs that share them. So the backlog is always what a
 Such a move changes the reports' positions. An attempt that had loaded the job before it could then retry the wrong reports, so the job gets a new ID, as halves do.
 That is why a job that may have been sent keeps everything. Keeping the old positions would need another layout for jobs.
 
-**Cost.** Below format 9, and for a job in doubt, the finished reports stay on disk until the wait ends, and count towards the partner's share.
+**Cost.** Below format 9, and for a job in doubt, the finished reports stay on disk until the wait ends. From format 9 they count towards the partner's share.
+Below it only the query that judges moves counts them, since the others must answer as 0.8.0 does.
 
 **Tests.** `held_reports_among_many_that_have_counted_are_not_copied_again_and_again`, `the_halves_of_a_job_are_each_copied_without_the_other_s_reports` and
 `only_an_unsent_job_sheds_other_reports_and_no_earlier_attempt_can_then_end_it`.
