@@ -18,7 +18,7 @@ One loop in each lane, which never waits for a partner. Each partner has a curso
 | The oldest get a third of the bytes while awaited reports go on | Without that, collectors that ask for the running hour would pin the log. Single jobs have the same rule. |
 | A waiting shipment looks each second for awaited jobs | Gathering only what the link carries needs its rate, which is unknown when the first 192 MB are gathered. |
 | The memory itself notes who was refused, and divides a partner's share between its bundles and single jobs | A share for each way would let a hung partner hold 94% of the memory. A flag from each lane would miss the node's other lanes. |
-| Nothing is moved within two spans, while the cursor passes 64 MB a minute | The prototype had no such condition. Beside a partner under a tight quota, that would keep 768 MB of each lane's log for hours. |
+| Nothing is moved within two spans, while the oldest report's cursor ships its part of 64 MB in 10 s | At first it only had to answer, which [let a quota fill the disks](../bugs/disks/quota-pins-the-log.md). Judging by how far the cursor has come fails, since a move looks like progress. |
 
 ## What each change gained
 

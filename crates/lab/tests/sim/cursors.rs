@@ -163,11 +163,11 @@ fn the_reports_of_a_partner_that_answers_but_takes_next_to_nothing_are_moved_out
             upload(sim, &partners[0][..USED / 2], time, each, 1).await;
         }
         let finished = upload(sim, partners[1], time, 10, 10).await as u64;
-        let pinned = || over_lanes(sim, |lane| sim.leader.group(lane, |it| it.pinned_bytes() as u64));
-        sleep(secs(30)).await;
-        assert!(pinned() > finished, "the slow partner has caught up");
-        sleep(secs(45)).await;
-        assert!(pinned() < finished / 2 && sim.counts(&sim.leader, &partners[0][0]).await.pending > 0);
+        sleep(secs(20)).await;
+        let backlog = |lane| sim.leader.group(lane, |it| it.ask(&ReadBacklog));
+        let (pinned, pending) =
+            (over_lanes(sim, |it| backlog(it).pinned_bytes), over_lanes(sim, |it| backlog(it).reports));
+        assert!(pending > 0 && pinned < finished, "{pending} reports keep {pinned} bytes, of {finished}");
         drain(sim, partners[0]).await;
     });
 }

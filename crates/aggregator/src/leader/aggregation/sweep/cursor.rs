@@ -16,6 +16,8 @@ const LOOK_BACK_EVERY: Duration = Duration::from_secs(3);
 const LISTING_LASTS: Duration = Duration::from_secs(15);
 /// The bytes of awaited reports that are shipped for each byte of the oldest. Only the oldest free the log.
 const AWAITED_PER_OLDEST: u64 = 2;
+/// A cursor's pace is measured over this time. While it is slow, its reports may be moved out of the others' way.
+const PACE_OVER: Duration = Duration::from_secs(10);
 
 /// Why reports are next.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -72,6 +74,9 @@ pub(super) struct Cursor {
     looked_back_at: Option<Instant>,
     /// The bytes that are owed to the oldest reports, for the awaited ones that went ahead.
     owed: u64,
+    /// The bytes that it has shipped since this time, and when they last came to enough.
+    shipped: (u64, Option<Instant>),
+    kept_pace_at: Option<Instant>,
 }
 
 impl Cursor {
@@ -92,6 +97,22 @@ impl Cursor {
     /// Has it look for awaited reports, from the start of the log up to this place.
     pub(super) fn hurry(&mut self, due_to: u64) {
         (self.awaited.next, self.awaited.due_to) = (0, due_to);
+    }
+
+    /// Notes whether it has shipped `enough` bytes lately.
+    pub(super) fn measure_pace(&mut self, now: Instant, enough: u64) {
+        let (bytes, since) = self.shipped;
+        if bytes >= enough {
+            self.kept_pace_at = Some(now);
+        }
+        if bytes >= enough || since.is_none_or(|since| now - since >= PACE_OVER) {
+            self.shipped = (0, Some(now));
+        }
+    }
+
+    /// If not, its partner is slow, or has so few reports that moving them costs little.
+    pub(super) fn keeps_pace(&self, now: Instant) -> bool {
+        self.kept_pace_at.is_some_and(|at| now - at < PACE_OVER)
     }
 
     pub(super) fn tasks(&self, turn: Turn) -> &[TaskKey] {
@@ -150,6 +171,7 @@ impl Cursor {
 
     pub(super) fn take_load(&mut self) -> Option<Load> {
         let load = self.loads.pop_front()?;
+        self.shipped.0 += load.charge;
         self.owed = match self.turn {
             Turn::Awaited => self.owed + load.charge / AWAITED_PER_OLDEST,
             Turn::Oldest => self.owed.saturating_sub(load.charge),
