@@ -8,7 +8,7 @@ use aggregator::{
 use dap::JobId;
 use futures::future::try_join_all;
 use http::StatusCode;
-use state::{GroupId, TaskKey, control::NoteRisk, lane};
+use state::{Capability, GroupId, TaskKey, control::NoteRisk, lane};
 
 use super::{ApiError, Outcome, Session};
 
@@ -57,7 +57,7 @@ impl Session<'_> {
     /// Has the results of a job's buckets marked as incomplete, before its reports are put at risk.
     async fn note_risk(&self, lane: GroupId, id: JobId) -> Outcome<()> {
         let job = self.leader()?.lanes().open_job(Replica::Current, lane, id).await?;
-        if let Some(job) = job {
+        if let Some(job) = job.filter(|_| self.cache.metadata.format.has(Capability::Format8)) {
             let buckets = job.stretches.iter().map(|stretch| stretch.buckets).collect();
             self.propose_as_admin(&NoteRisk(job.task, buckets)).await?;
         }

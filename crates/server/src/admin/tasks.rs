@@ -326,6 +326,10 @@ impl Session<'_> {
         let api::HandOverTask { task, token, at, drop_reports: drops_reports } = call;
         let (task, record) = self.task(&task)?;
         control::Declined::unless(self.cache.role() == Role::Helper, "only the Helper hands a task over")?;
+        control::Declined::unless(
+            self.node.can(Capability::Format8),
+            "a hand-over needs format 8: finish the cluster's upgrade",
+        )?;
         let now = self.undisputed_time().await?;
         self.check_no_step()?;
         let earliest = self.node.earliest_hand_over(task).await?;

@@ -4,7 +4,7 @@ use admin::api;
 use dap::{Bucket, Interval, Role, Time};
 use futures::future::try_join_all;
 use state::{
-    GroupId, TaskKey,
+    Capability, GroupId, TaskKey,
     aggregates::Counts,
     usage::{CountResults, ReadSizes, ReadUsage, Sizes},
 };
@@ -32,7 +32,8 @@ impl Session<'_> {
             if leads { metadata.placement.lanes().collect() } else { metadata.placement.shards.clone() };
         // Sizes are read first, so that the counts include each of their reports.
         let of_sizes = ReadSizes(intervals.clone());
-        let sizes = try_join_all(groups.iter().map(|&group| self.node.read(group, &of_sizes))).await?;
+        let measuring = groups.iter().filter(|_| metadata.format.has(Capability::Format8));
+        let sizes = try_join_all(measuring.map(|&group| self.node.read(group, &of_sizes))).await?;
         let (of_counts, of_results) = (ReadUsage(intervals.clone()), CountResults(intervals));
         let parts = try_join_all(groups.into_iter().map(|group| self.node.read(group, &of_counts)));
         let (parts, results) = tokio::try_join!(parts, self.node.read(GroupId::CONTROL, &of_results))?;
