@@ -17,11 +17,9 @@ use crate::{Clusters, PATIENCE, common, fails, run, succeeds, sum_task};
 
 /// Runs the commands at once, and returns how many succeeded.
 async fn race(dir: &Path, lines: &[String]) -> usize {
-    join_all(lines.iter().map(|line| run(dir, line)))
-        .await
-        .iter()
-        .filter(|done| done.status.success())
-        .count()
+    let ended = join_all(lines.iter().map(|line| run(dir, line))).await;
+    let failed = ended.iter().filter(|done| !done.status.success());
+    lines.len() - failed.inspect(|done| println!("{}", String::from_utf8_lossy(&done.stderr))).count()
 }
 
 /// Kills a command as soon as `file` exists, unless it has ended by then.
