@@ -68,7 +68,8 @@ the choice. A file describes the code as it was then. [The manual](../README.md#
 | Decision | In short | Status |
 |---|---|---|
 | [upload-path](decisions/upload-path.md) | What an upload costs once cryptography is cheap, and what was taken out of it. | In force. |
-| [pace](decisions/pace.md) | One pace gathers writes, so that a light load does not pay for a sync with each report. | In force. |
+| [pace](decisions/pace.md) | One pace gathers writes, so that a light load does not pay for a sync with each report. | In force, [without its guesses](decisions/a-pace-without-guesses.md) about senders. |
+| [one-cursor-for-each-partner](decisions/one-cursor-for-each-partner.md) | Each partner's backlog in a lane has one order, oldest first. | In force, with [rounds that end early](decisions/rounds-that-end-early.md). |
 | [gathering-claims](decisions/gathering-claims.md) | Claims are gathered, so that entries do not grow with nodes times shards. | In force. |
 | [report-cryptography](decisions/report-cryptography.md) | Reports share vector instructions, and each part is set against its floor. | In force. |
 | [our-own-http2](decisions/our-own-http2.md) | HTTP/2 is parsed once, by code that charges each client for its memory. | In force. |
