@@ -317,8 +317,7 @@ impl Founded {
         Ok(())
     }
 
-    /// Keeps later tasks from taking the `older` tokens that this task's collector has had. One that another task still has as its
-    /// newest stays the agreement's, since the new token may be meant for this task alone.
+    /// Keeps later tasks from taking the `older` tokens that this task's collector has had.
     pub(in crate::control) fn replace_collector_token(
         &mut self,
         task: TaskKey,
@@ -331,16 +330,10 @@ impl Founded {
             self.catalog.replaced_tokens.extend(older);
             self.catalog.replaced_tokens.remove(&token);
         }
-        let is_shared = |held: TokenHash| {
-            // Commands go through the tasks in order, so the last is the likeliest to have it still.
-            let mut all = metadata.tasks.values().rev().map(|it| &it.settings);
-            metadata.format.has(Capability::Format9)
-                && all.any(|it| it.tokens.last() == Some(&held) && it.collector == record.settings.collector)
-        };
         let mut stale = Vec::new();
         for (key, partner) in metadata.named_partners() {
             for (place, collector) in partner.agreement.iter().flat_map(|it| &it.collectors).enumerate() {
-                if collector.token.is_some_and(|held| older.contains(&held) && !is_shared(held))
+                if collector.token.is_some_and(|held| older.contains(&held))
                     && collector.key == record.settings.collector
                     && (key == record.partner || remembers)
                 {
@@ -353,28 +346,6 @@ impl Founded {
         for (key, place) in stale {
             let agreement = self.metadata.partners.get_mut(&key).and_then(|it| it.agreement.as_mut());
             agreement.expect("it was just found").collectors[place].token = Some(token);
-        }
-    }
-
-    /// Keeps later tasks from a replaced token that the agreement has kept for tasks which have since been deleted. They get the token
-    /// of that collector's latest rotation, or none if no such task is left.
-    pub(super) fn drop_replaced_tokens(&mut self, id: AgreementId) {
-        let Some((partner, agreement)) = self.metadata.agreement(id) else { return };
-        let successor = |key: &HpkeConfig| {
-            let tasks = self.metadata.tasks.iter().filter(|(_, it)| it.settings.collector == *key);
-            let rotated =
-                tasks.filter_map(|(&task, it)| Some((self.rotated_at(task)?, it.settings.tokens.last()?)));
-            rotated.max_by_key(|&(version, _)| version).map(|(_, &token)| token)
-        };
-        let stale = agreement
-            .collectors
-            .iter()
-            .enumerate()
-            .filter(|(_, it)| self.check_not_replaced(&it.token).is_err());
-        for (place, token) in Vec::from_iter(stale.map(|(place, it)| (place, successor(&it.key)))) {
-            let agreement =
-                self.change_metadata().partners.get_mut(&partner).and_then(|it| it.agreement.as_mut());
-            agreement.expect("it was just found").collectors[place].token = token;
         }
     }
 

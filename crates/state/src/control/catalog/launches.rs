@@ -335,7 +335,7 @@ impl Heritage {
         Self { end, is_paused, tokens }
     }
 
-    /// The tokens for a new task of this `collector`. The others may have been given their own, so those that are `agreed` serve
+    /// The tokens for a new task of this `collector`. Those that are `agreed` follow the latest rotation of any task, so they serve
     /// only if one of the others has them too, or none has any.
     fn tokens_for(&self, collector: &HpkeConfig, agreed: Vec<TokenHash>) -> Vec<TokenHash> {
         let own = Vec::from_iter(self.tokens.iter().filter(|(key, _)| key == collector).map(|it| it.1));
@@ -348,9 +348,6 @@ impl Heritage {
 
 impl Founded {
     fn launch_tasks(&mut self, command: LaunchTasks) -> Vec<Result<(), Declined>> {
-        if self.metadata.format.has(Capability::Format9) {
-            self.drop_replaced_tokens(command.agreement);
-        }
         self.launch_within(self.metadata.room_for_tasks(command.agreement, command.now), command)
     }
 

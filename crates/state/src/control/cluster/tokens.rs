@@ -221,11 +221,6 @@ impl Founded {
         Ok(())
     }
 
-    /// The metadata's version at the last rotation of a task's token.
-    pub(in crate::control) fn rotated_at(&self, task: TaskKey) -> Option<u64> {
-        self.cluster.rotated_at.get(&Bearer::Task(task)).copied()
-    }
-
     /// Moves what is known of a task's rotations `to` its new key, or forgets it.
     pub(in crate::control) fn move_tokens(&mut self, task: TaskKey, to: Option<TaskKey>) {
         let (from, to) = (Bearer::Task(task), to.map(Bearer::Task));
