@@ -44,6 +44,9 @@ lone partner's spans. These are single runs on a busy machine, where counts repe
 In overload, "before" ran on a quiet machine and "after" on a busy one. A second run, in which the backlog shrank to 0.9 GB, had 1.6 and 3.8 for the log:
 what is finished and kept is about a span in each lane, however small the backlog is.
 
+With 80,000 pings, a drain read 36 KB a ping when a Leader's node was killed, and **60 KB beside a hung partner.** Its quarter of the shared entries is read too.
+That explains at most 50, and the rest was not looked into.
+
 ## What binds a drain now
 
 - **The Helper's cores.** At 106 µs a ping, four of them need 5.3 s for 200,000.

@@ -8,4 +8,4 @@ Found by a model tester, on real processes. It came with [the cursors](../../dec
 
 **Fix.** That holds only while its cursor ships its part of a third of the memory for jobs in ten seconds. Otherwise its reports move as any others do.
 
-**Test.** `the_reports_of_a_partner_that_answers_but_takes_next_to_nothing_are_moved_out_of_the_way`.
+**Test.** `the_reports_of_a_partner_that_answers_but_takes_next_to_nothing_are_moved_out_of_the_way`. The tester's script then kept under 345 MB, and got no 503.
