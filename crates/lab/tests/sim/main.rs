@@ -18,7 +18,6 @@ mod forgery;
 mod forgotten;
 mod format;
 mod founding;
-mod gathering;
 mod greeting;
 mod handshake;
 mod harness;

@@ -36,7 +36,6 @@ use crate::{
         throttle::{Throttles, UploadCredit},
         turns::UploadTurns,
     },
-    pace::{Leeway, Rhythm},
     readiness::{Readiness, VERDICT_LASTS, lane_with_room},
 };
 
@@ -195,14 +194,9 @@ impl Uploads {
     }
 
     /// Checks the reports in `body`, and stores those that pass. A malformed body is not counted here.
-    pub async fn upload(
-        &self,
-        task: &KnownTask,
-        body: Bytes,
-        leeway: Leeway,
-    ) -> Result<UploadOutcome, Malformed> {
+    pub async fn upload(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
         if body.len() <= BULK_BYTES {
-            self.upload_whole(task, body, Source::Request(leeway)).await
+            self.upload_whole(task, body).await
         } else {
             Box::pin(self.upload_in_parts(task, body)).await
         }
@@ -219,7 +213,7 @@ impl Uploads {
         }
         let mut all_refused = Vec::new();
         for length in lengths {
-            match self.upload_whole(task, body.split_to(length), Source::Request(Leeway::default())).await? {
+            match self.upload_whole(task, body.split_to(length)).await? {
                 UploadOutcome::Decided(refused) => all_refused.extend(refused),
                 unknown => return Ok(unknown),
             }
@@ -227,12 +221,7 @@ impl Uploads {
         Ok(UploadOutcome::Decided(all_refused))
     }
 
-    async fn upload_whole(
-        &self,
-        task: &KnownTask,
-        body: Bytes,
-        source: Source,
-    ) -> Result<UploadOutcome, Malformed> {
+    async fn upload_whole(&self, task: &KnownTask, body: Bytes) -> Result<UploadOutcome, Malformed> {
         let reports = dap::upload::reports(task.dap(), &body)?;
         if task.handshake.awaits_helper {
             Box::pin(self.await_confirmation(task, body.len())).await;
@@ -249,7 +238,7 @@ impl Uploads {
         };
         drop(reports);
         let (upload, body) = self.try_keys(cache, upload, body).await;
-        let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), source));
+        let write = PendingWrite(self.writer.submit(&body, upload.reports(&body), Source::Request));
         self.wait_for(&write).await;
         Ok(self.conclude(&upload, &write))
     }
@@ -350,14 +339,14 @@ impl Uploads {
         PendingWrite(self.writer.submit(buffer, reports, Source::Cycle))
     }
 
-    /// Writes what has been gathered: at once, or else when its period is over.
-    pub fn cut(&self, rhythm: Rhythm) {
-        self.writer.cut(rhythm);
+    /// Writes what has been gathered in a worker's `cycle`: at once, or else when its period is over.
+    pub fn cut(&self, cycle: Duration) {
+        self.writer.cut(cycle);
     }
 
     /// As [`Self::cut`], for a worker that has read its sockets while others are still reading theirs.
-    pub fn cut_soon(&self, rhythm: Rhythm) {
-        self.writer.cut_soon(rhythm);
+    pub fn cut_soon(&self, cycle: Duration) {
+        self.writer.cut_soon(cycle);
     }
 
     /// Waits until a lane has applied the entry, or no lane will.

@@ -85,7 +85,6 @@ struct TaskRequest<'a, B> {
     task: &'a Arc<KnownTask>,
     headers: &'a HeaderMap,
     body: B,
-    leeway: aggregator::Leeway,
 }
 
 impl<B> TaskRequest<'_, B> {
@@ -241,8 +240,7 @@ impl DapEndpoint {
             return Err(problem.with_status(401).into());
         }
         let _place = (action.role() == Role::Helper).then(|| self.place_for(task.owner_key)).transpose()?;
-        let request =
-            TaskRequest { task, headers, body, leeway: head.extensions.get().copied().unwrap_or_default() };
+        let request = TaskRequest { task, headers, body };
         let leader = || self.node.leader().expect("the node has the action's role");
         let helper = || self.node.helper().expect("the node has the action's role");
         let refusal = |error| Refusal::of(route.draft, error);
@@ -288,7 +286,7 @@ impl DapEndpoint {
         uploads: &Uploads,
         request: TaskRequest<'_, B>,
     ) -> Result<Reply, Refusal> {
-        let TaskRequest { task, leeway, .. } = request;
+        let task = request.task;
         let declared = request.body.size_hint().exact();
         let credit = uploads.await_credit(task, declared.unwrap_or(0)).await?;
         let reading =
@@ -300,7 +298,7 @@ impl DapEndpoint {
             None => uploads.await_credit(task, body.len() as u64).await?.spend(),
         }
         let receipt = Receipt::of(&body);
-        let outcome = uploads.upload(task, body, leeway).await?;
+        let outcome = uploads.upload(task, body).await?;
         if let Some(follow_up) = upload::follow_up(uploads, &outcome) {
             follow_up.await;
         }

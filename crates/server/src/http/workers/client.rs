@@ -2,8 +2,6 @@
 
 use std::{io, task::Waker, time::Instant};
 
-use aggregator::Habit;
-
 use super::{crew::Seat, socket::Socket};
 use crate::{
     http::{
@@ -57,7 +55,10 @@ pub(super) struct Client {
     pub socket: Socket,
     pub connection: Connection,
     pub permit: ConnectionPermit,
-    pub habit: Habit,
+    /// Its hello may be a browser's, and it has yet to upload.
+    pub is_new_browser: bool,
+    /// A request of its has succeeded.
+    pub is_reused: bool,
     pub share: Share,
     /// It has one once it is reused.
     pub seat: Option<Seat>,

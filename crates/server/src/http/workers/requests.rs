@@ -5,7 +5,7 @@
 
 use std::{sync::Arc, task::Waker, time::Instant};
 
-use aggregator::{Cadence, Habit, TransientError, memory::BUSY};
+use aggregator::{Cadence, TransientError, memory::BUSY};
 use futures::FutureExt;
 use http::{Request, header::ORIGIN};
 use tokio::task::AbortHandle;
@@ -42,12 +42,19 @@ pub(super) struct Intake<'a> {
     pub requests: &'a mut Requests,
     pub key: ClientKey,
     pub waker: &'a Waker,
-    /// It is told of each, with the client's habit and the time.
+    /// It is told of each upload.
     pub cadence: &'a mut Cadence,
-    pub habit: Habit,
+    /// See [`Client::is_new_browser`](super::client::Client::is_new_browser).
+    pub is_new_browser: bool,
     pub now: Instant,
     /// See [`HungUp`].
     pub has_hung_up: bool,
+}
+
+impl Intake<'_> {
+    fn note_upload(&mut self) {
+        self.cadence.note_upload(self.now, std::mem::take(&mut self.is_new_browser));
+    }
 }
 
 impl Service for Intake<'_> {
@@ -58,7 +65,7 @@ impl Service for Intake<'_> {
     fn take_upload(&mut self, stream: StreamKey, head: &UploadHead<'_>, body: &[u8]) -> bool {
         let is_taken = self.requests.uploads.take((self.key, stream), head, body);
         if is_taken {
-            self.cadence.note_arrival(&self.habit, self.now, true);
+            self.note_upload();
         }
         is_taken
     }
@@ -67,8 +74,9 @@ impl Service for Intake<'_> {
         if self.has_hung_up {
             request.extensions_mut().insert(HungUp);
         }
-        request.extensions_mut().insert(self.cadence.leeway(&self.habit, self.now));
-        self.cadence.note_arrival(&self.habit, self.now, false);
+        if !request.method().is_safe() && may_be_upload(request.uri().path()) {
+            self.note_upload();
+        }
         self.requests.start((self.key, stream), request)
     }
 

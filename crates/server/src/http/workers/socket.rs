@@ -3,11 +3,8 @@
 use std::{
     io::{self, ErrorKind, Read},
     net::Shutdown,
-    os::fd::AsRawFd,
-    time::{Duration, Instant},
 };
 
-use aggregator::Heard;
 use mio::{Interest, Registry, Token, event::Event, net::TcpStream};
 use socket2::SockRef;
 
@@ -60,19 +57,6 @@ impl Socket {
     pub(super) fn note(&mut self, event: &Event) {
         self.is_ending |= event.is_read_closed() || event.is_error();
         self.is_readable |= event.is_readable() || self.is_ending;
-    }
-
-    /// When its latest bytes arrived.
-    #[allow(unsafe_code)]
-    pub(super) fn last_heard(&self) -> Option<Heard> {
-        let (socket, mut len) = (self.stream.as_raw_fd(), size_of::<libc::tcp_info>() as libc::socklen_t);
-        // SAFETY: the structure holds only integers, and the kernel writes at most `len` bytes of it.
-        let (failed, info) = unsafe {
-            let mut info: libc::tcp_info = std::mem::zeroed();
-            (libc::getsockopt(socket, libc::SOL_TCP, libc::TCP_INFO, (&raw mut info).cast(), &mut len), info)
-        };
-        let at = Instant::now().checked_sub(Duration::from_millis(info.tcpi_last_data_recv.into()))?;
-        (failed == 0).then_some(Heard { at, round_trip: Duration::from_micros(info.tcpi_min_rtt.into()) })
     }
 
     /// Reads once. It is `None` if nothing has arrived, and zero at the end of the stream.
