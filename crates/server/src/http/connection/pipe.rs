@@ -12,7 +12,10 @@ use bytes::Bytes;
 use http_body::{Body, Frame, SizeHint};
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::http::dap::BodyError;
+use crate::http::dap::{BATCHED_BYTES, BodyError};
+
+/// A buffer that may be a small upload's grows by no more than this beyond its need, since all of it is charged.
+const SPARE_BYTES: usize = 2 << 10;
 
 /// A request's body, as its handler reads it. If it is dropped unfinished, the rest is thrown away as it arrives.
 pub(crate) struct RequestBody {
@@ -71,7 +74,13 @@ impl PipeWriter {
 
     /// Returns false if the bytes are thrown away.
     pub(super) fn write(&self, bytes: &[u8]) -> bool {
-        self.change(|pipe| pipe.bytes.extend_from_slice(bytes))
+        self.change(|Pipe { bytes: held, .. }| {
+            let needed = held.len() + bytes.len();
+            if (held.capacity() + 1..=BATCHED_BYTES).contains(&needed) {
+                held.reserve_exact(bytes.len() + held.len().min(SPARE_BYTES));
+            }
+            held.extend_from_slice(bytes);
+        })
     }
 
     /// Ends the body. If it has failed, what has not been read is dropped.

@@ -356,6 +356,21 @@ fn a_ping_that_comes_in_pieces_joins_the_batch_unless_its_connection_may_not_hol
 }
 
 #[test]
+fn no_small_upload_passes_for_a_hoarder_in_whatever_pieces_it_comes() {
+    let head = format!("PUT /reports HTTP/1.1\r\ncontent-type: a\r\ncontent-length: {BATCHED_BYTES}\r\n\r\n");
+    for piece in [1, 700, 1400, 7500, 15_000, 16 * KB] {
+        let mut rig = Rig::new();
+        rig.send(head.as_bytes());
+        for sent in (piece..BATCHED_BYTES).step_by(piece) {
+            rig.send(&vec![7; piece]);
+            // The rig has no TLS, which would hold nearly all of the next piece.
+            let held = rig.holding.request_bytes + piece.min(BATCHED_BYTES - sent);
+            assert!(held <= HOARDING_BYTES, "{held} bytes, in pieces of {piece}");
+        }
+    }
+}
+
+#[test]
 fn a_slow_http1_body_is_not_refused_for_memory_that_others_hold() {
     let mut rig = Rig::new();
     rig.pressure = Pressure::Short;
