@@ -182,6 +182,13 @@ impl Uploads {
         }
     }
 
+    /// Fails if there is no room for an upload. It is asked first, so that under overload a refusal costs no key exchange, and
+    /// a client that waits to be told to continue sends no body. One that `is_small` has no memory of its own while it is read.
+    #[inline]
+    pub fn check_room(&self, cache: &MetadataCache, is_small: bool) -> Result<(), TransientError> {
+        self.writer.check_room(&cache.lanes, is_small)
+    }
+
     /// Waits until an upload of this many bytes may be read. Only bulk uploads ever wait.
     pub async fn await_credit(&self, task: &KnownTask, bytes: u64) -> Result<UploadCredit, TransientError> {
         let is_bulk =

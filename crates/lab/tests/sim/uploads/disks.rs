@@ -67,6 +67,35 @@ fn two_full_disks_defer_uploads_at_once_on_every_node_while_the_backlog_drains()
 }
 
 #[test]
+fn uploads_that_keep_coming_to_full_disks_reach_no_lane_and_are_taken_as_soon_as_there_is_room() {
+    scenario(with_leaders(3), async |sim| {
+        let task = sim.add_task(&TaskSpec::new(Draft::V09)).await;
+        let (time, batch) = sim.past(&task);
+        sim.store(&task, time, 2).await;
+        let report = sim.reports(&task, time, 1);
+        let upload = async || {
+            sleep(Duration::from_millis(20)).await;
+            sim.upload(NodeId(1), &report).await
+        };
+        set_full(sim, 1..=3, true);
+        assert_eq!(upload().await, [Upload::Unknown]);
+        let offers = sim.leader.sent::<Store>();
+        for _ in 0..100 {
+            assert_eq!(upload().await, [Upload::Unknown]);
+        }
+        assert_eq!(sim.leader.sent::<Store>(), offers);
+
+        set_full(sim, 1..=3, false);
+        let freed = Instant::now();
+        while upload().await != [Upload::Stored] {
+            assert!(freed.elapsed() < Duration::from_millis(250), "it still refuses");
+        }
+        assert_eq!(sim.collect(&task, batch).await.unwrap().count, 3);
+        sim.finish().await;
+    });
+}
+
+#[test]
 fn uploads_to_a_full_triple_go_to_the_lanes_of_another() {
     scenario(with_leaders(6), async |sim| {
         let task = sim.add_task(&TaskSpec::new(Draft::V18)).await;

@@ -246,7 +246,12 @@ impl DapEndpoint {
         let refusal = |error| Refusal::of(route.draft, error);
         // The rare actions are boxed, so that an upload's future stays small.
         match action {
-            Action::Upload => self.upload(&leader().uploads, request).await,
+            Action::Upload => {
+                let is_small =
+                    request.body.size_hint().exact().is_some_and(|len| len <= BATCHED_BYTES as u64);
+                leader().uploads.check_room(&cache, is_small)?;
+                self.upload(&leader().uploads, request).await
+            }
             Action::Collect(job) => Box::pin(self.create_collection_job(leader(), job, request)).await,
             Action::Poll(job) => {
                 let state = Box::pin(leader().collection_jobs.poll(
