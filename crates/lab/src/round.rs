@@ -34,7 +34,7 @@ impl Polls {
     fn at_once(self) -> usize {
         match self {
             Self::Held => 4000,
-            Self::Brief => 1000,
+            Self::Brief => std::env::var("POLLS").map_or(1000, |it| it.parse().unwrap()),
         }
     }
 }

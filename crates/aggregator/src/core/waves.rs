@@ -108,7 +108,8 @@ impl<W: Way> Waves<W> {
     fn next_wave(&self, way: &W) -> Option<(Vec<Waiting<W>>, bool)> {
         let (mut ways, mut wave, mut bytes) = (self.0.lock(), Vec::new(), 0);
         let waiting = ways.get_mut(way)?;
-        while wave.len() < MOST_REQUESTS
+        static MOST: std::sync::LazyLock<usize> = std::sync::LazyLock::new(|| std::env::var("WAVE").map_or(MOST_REQUESTS, |it| it.parse().unwrap()));
+        while wave.len() < *MOST
             && bytes < MOST_BYTES
             && let Some((request, caller)) = waiting.pop_front()
         {

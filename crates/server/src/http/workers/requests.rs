@@ -114,7 +114,10 @@ impl Requests {
             owed.give(if is_from_page { allow_any_page(reply) } else { reply });
             return None;
         }
-        let task = tokio::spawn(async move { owed.give(work.await) });
+        static APART: std::sync::LazyLock<bool> = std::sync::LazyLock::new(|| std::env::var_os("POLLS_APART").is_some());
+        let apart = *APART && may_stop && self.shared.is_dap && self.shared.node.leader().is_some();
+        let runtime = if apart { self.shared.node.env.platform.bulk_runtime() } else { tokio::runtime::Handle::current() };
+        let task = runtime.spawn(async move { owed.give(work.await) });
         may_stop.then(|| task.abort_handle())
     }
 
