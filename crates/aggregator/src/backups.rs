@@ -35,6 +35,8 @@ pub async fn read_results(
 pub(crate) fn check_dates(core: &Core, task: &KnownTask, sums: &Sums) -> Result<(), TransientError> {
     let latest =
         core.surely_passed().ok_or(TransientError::Starting)?.time().plus(TaskSettings::MAX_LEAD_SECS);
+    let watermark = core.cache().and_then(|it| it.metadata.watermark).unwrap_or_default();
+    let latest = if std::env::var_os("PACE").is_some() { latest.min(watermark.plus(43_200)) } else { latest };
     if sums.span.is_none_or(|span| span.dated().end <= task.dap().bucket_of(latest).next()) {
         Ok(())
     } else if core.clock.is_stepping() {

@@ -224,3 +224,49 @@ fn a_helper_that_is_told_too_early_a_time_of_its_loss_gives_a_lying_leader_no_bu
         assert!(verdicts.iter().all(Result::is_err), "the bucket's reports count again");
     });
 }
+
+async fn twice(sim: &Arc<Sim>, task: &Arc<TaskInfo>, lasts: u64, steps: u64) {
+    let backup = sim.helper.back_up(&[]).await;
+    sim.leader.destroy();
+    for step in 1..=steps {
+        sim.set_clocks(&sim.helper, (2 * DAY_SECS * step / steps) as i64);
+        sleep(secs(lasts)).await;
+    }
+    let (mut leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, sim.helper.time(), 5));
+    leader.batch = Some(BatchId([1; 32]));
+    let first = share_request(task, 1, 1, &leader.aggregate(&reports).await.1);
+    if !sim.helper.serve(sim.helper.ids()[0], first).await.unwrap().status().is_success() {
+        return println!("HELD");
+    }
+    sim.set_clocks(&sim.helper, 0);
+    replace(sim, &sim.helper, &backup).await;
+    println!("RELEASED, open after the restore: {}", is_open(&sim.helper, task, sim.helper.time().plus(2 * DAY_SECS - 600)));
+}
+#[test]
+fn exp_short() { scenario(sized_at(Format::LATEST), async |sim| twice(sim, &sim.task(0), 900, 1).await); }
+#[test]
+fn exp_long() { scenario(sized_at(Format::LATEST), async |sim| twice(sim, &sim.task(0), 5 * 3600, 1).await); }
+#[test]
+fn exp_steps() { scenario(sized_at(Format::LATEST), async |sim| twice(sim, &sim.task(0), 3 * 3600, 3).await); }
+#[test]
+fn exp_outage() {
+    scenario(sized_at(Format::LATEST), async |sim| {
+        let task = &sim.task(0);
+        sim.helper.back_up(&[]).await;
+        sim.leader.destroy();
+        sim.helper.destroy();
+        tokio::time::advance(secs(2 * DAY_SECS)).await;
+        sim.helper.heal();
+        sleep(secs(900)).await;
+        let (mut leader, reports) = (ForeignLeader::new(sim, task), sim.reports(task, sim.helper.time(), 5));
+        leader.batch = Some(BatchId([1; 32]));
+        let first = share_request(task, 1, 1, &leader.aggregate(&reports).await.1);
+        for at in 0..60 {
+            if sim.helper.serve(sim.helper.ids()[0], first.clone()).await.unwrap().status().is_success() {
+                return println!("RELEASED after {} minutes", 15 + at * 5);
+            }
+            sleep(secs(300)).await;
+        }
+        println!("HELD for five hours");
+    });
+}

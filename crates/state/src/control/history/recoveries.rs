@@ -85,7 +85,7 @@ impl Founded {
         }
     }
 
-    fn stop_tasks(&mut self, now: Time, is_at_risk: impl Fn(&dap::Task) -> bool) {
+    pub(in crate::control) fn stop_tasks(&mut self, now: Time, is_at_risk: impl Fn(&dap::Task) -> bool) {
         let at_risk = self.metadata.tasks.iter().filter(|(_, it)| is_at_risk(&it.settings.task));
         for task in Vec::from_iter(at_risk.map(|(&key, _)| key)) {
             let noticed = &mut self.change_task(task).handshake.restores.recovery_noticed_at;

@@ -178,7 +178,7 @@ impl Founded {
             own.recall_eras(&self.history.early_epochs);
         }
         let early = self.metadata.format.has(Capability::EarlyEpochs).then_some(&self.history.early_epochs);
-        let needs_no_proof = recollection.is_awaited();
+        let needs_no_proof = recollection.is_awaited() && !std::env::var_os("UNDO").is_some();
         recollection.hear(&own, early, &testimony);
         if recollection.shows_loss() && known.is_none() {
             self.change_metadata().partners.get_mut(&partner).expect("it was just found").showed_restore_at =
