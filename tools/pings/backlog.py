@@ -113,8 +113,8 @@ class Scenario:
         return self.watch.until(is_over)
 
     def stop_helpers(self) -> None:
-        for node in self.clusters.helpers:
-            node.kill()
+        while self.clusters.helpers:
+            self.clusters.helpers.pop().kill()
         self.signal_hung(signal.SIGSTOP)
 
     def signal_hung(self, number: signal.Signals) -> None:
@@ -171,24 +171,23 @@ class Scenario:
         } | costs(samples[0], last)
 
     def load(self) -> Figures:
-        args, fleets = self.args, []
+        args, wide = self.args, self.clusters.cores
+        [fleet] = self.send(args.capacity * (2 if self.name == "overload" else 1), ENDLESS)
         if self.name == "overload":
-            fleets = self.send(args.rate, ENDLESS)
             self.stop_helpers()
             self.watch.until(lambda samples: samples[-1].deferred > samples[0].deferred)
-            fleets[0].process.send_signal(signal.SIGINT)
-        wide = self.clusters.cores
         self.clusters.cores = (wide[0][: args.narrow], wide[1][: args.narrow])
+        self.clusters.pin()
         self.clusters.up()
-        fleets += self.send(args.capacity * (2 if self.name == "overload" else 1), ENDLESS)
+        self.watch.until(lambda samples: samples[-1].summed > samples[0].summed)
         samples = self.watch.until(lambda samples: samples[-1].at - samples[0].at >= args.seconds)
-        fleets[-1].process.send_signal(signal.SIGINT)
+        fleet.process.send_signal(signal.SIGINT)
         # The uploads under way still need their outcomes, which should not take long.
         self.clusters.cores = wide
         self.clusters.pin()
         for node in self.clusters.leaders if self.name == "overload" else []:
             run("mount", "-o", "remount,size=16g", node.data_dir)
-        summaries = [fleet.summary() for fleet in fleets]
+        summary = fleet.summary()
         self.until_summed(self.watch.sample().stored)
 
         def rates(first: Sample, last: Sample) -> tuple[float, float]:
@@ -205,13 +204,12 @@ class Scenario:
         stored, summed = rates(first, last)
         late = samples[len(samples) // 3 :]
         return {
-            "sent/s": summaries[-1]["sent"] / args.seconds,
             "stored/s": stored,
             "summed/s": summed,
             "worst_stored/s": min(window[0] for window in windows),
             "worst_summed/s": min(window[1] for window in windows),
             "deferred/s": (last.deferred - first.deferred) / (last.at - first.at),
-            "p99_ms": summaries[-1]["latency"]["p99_ms"],
+            "p99_ms": summary["latency"]["p99_ms"],
             "pending_mb": last.pending_bytes / 1e6,
             "log/pending": sum(it.log_bytes for it in late) / sum(it.pending_bytes for it in late),
             "worst_log/pending": max(it.log_bytes / max(it.pending_bytes, 1) for it in late),
