@@ -48,6 +48,10 @@ enum Life {
     Forgotten,
     /// The same, but it had ended, and so never is.
     ForgottenAndEnded,
+    /// The Helper has forgotten it, and the Leader runs `task apply` before the Helper's operator has chosen anything.
+    ForgottenAndApplied,
+    /// The same, and the Helper has no other task.
+    AloneAndApplied,
 }
 
 struct Story<'a> {
@@ -157,14 +161,16 @@ async fn tell(sim: &Arc<Sim>, spec: TaskSpec, cause: Cause, at_leader: bool, lif
         (sim.agree("p", LIMITS).await, if at_leader { &sim.leader } else { &sim.helper });
     let launch = sim.launch_of(&partnership, "t", &spec);
     // A Helper is asked about its past only while it has a task.
-    sim.launch(&partnership, sim.launch_of(&partnership, "other", &spec)).await;
+    if life != Life::AloneAndApplied {
+        sim.launch(&partnership, sim.launch_of(&partnership, "other", &spec)).await;
+    }
     let copy = async || {
         let groups =
             [GroupKind::Control, GroupKind::Lane, GroupKind::Shard].map(|kind| lengths(cluster, kind));
         (groups.concat(), if cause == Cause::Restore { Some(cluster.back_up(&[]).await) } else { None })
     };
     sleep(secs(5)).await;
-    let is_forgotten = matches!(life, Life::Forgotten | Life::ForgottenAndEnded);
+    let is_forgotten = !matches!(life, Life::Running | Life::Ended);
     let early = if is_forgotten { Some(copy().await) } else { None };
     let task = sim.launch(&partnership, launch.clone()).await;
     let next = u64::from(task.dap.is_leader_selected());
@@ -196,6 +202,10 @@ async fn tell(sim: &Arc<Sim>, spec: TaskSpec, cause: Cause, at_leader: bool, lif
         }
         _ => put_back(cluster, &kept).await,
     }
+    if matches!(life, Life::ForgottenAndApplied | Life::AloneAndApplied) {
+        sleep(secs(60)).await;
+        sim.launch_all(&partnership, std::slice::from_ref(&launch), false).await;
+    }
     if matches!(cause, Cause::RecoverAllUndone | Cause::OldDisksUndone) {
         sleep(secs(40 * 60)).await;
         cluster.destroy();
@@ -219,7 +229,10 @@ async fn tell(sim: &Arc<Sim>, spec: TaskSpec, cause: Cause, at_leader: bool, lif
     match life {
         Life::Running | Life::ForgottenAndEnded => {}
         Life::Ended => end(&story.task).await,
-        Life::Forgotten => _ = sim.launch_all(&partnership, &[launch], false).await,
+        Life::Forgotten | Life::ForgottenAndApplied | Life::AloneAndApplied => {
+            let verdicts = sim.launch_all(&partnership, &[launch], false).await;
+            assert!(verdicts[0].id().is_some(), "{verdicts:?}");
+        }
     }
 
     // The next results may still be marked, and a selected task that has lost its IDs takes no report for a day.
@@ -270,10 +283,12 @@ async fn tell(sim: &Arc<Sim>, spec: TaskSpec, cause: Cause, at_leader: bool, lif
 
 fn cross(cause: Cause, at_leader: bool) {
     let mut failures = Vec::new();
-    for life in [Life::Running, Life::Ended, Life::Forgotten, Life::ForgottenAndEnded] {
+    for life in
+        [Life::Running, Life::Ended, Life::Forgotten, Life::ForgottenAndEnded, Life::ForgottenAndApplied]
+    {
         // Only control can forget a task, and no collector asks for one that its Leader lacks.
-        let is_forgotten = matches!(life, Life::Forgotten | Life::ForgottenAndEnded);
-        if is_forgotten && cause == Cause::RecoverSums || at_leader && life == Life::ForgottenAndEnded {
+        let is_forgotten = !matches!(life, Life::Running | Life::Ended);
+        if is_forgotten && (cause == Cause::RecoverSums || at_leader && life != Life::Forgotten) {
             continue;
         }
         for (is_selected, draft) in [(false, Draft::V09), (true, Draft::V18)] {
@@ -312,6 +327,48 @@ crosses! {
     a_helpers_newest_disks_lose_nothing_by_a_recovery: RecoverAllUndone, false;
     a_leaders_newest_disks_lose_nothing_by_old_ones: OldDisksUndone, true;
     a_helpers_newest_disks_lose_nothing_by_old_ones: OldDisksUndone, false;
+}
+
+#[test]
+fn a_helper_at_format_8_launches_no_selected_task_until_its_operator_has_chosen() {
+    for is_recovered in [false, true] {
+        scenario(Setup { format: state::Format::V8, ..Setup::new([]) }, async |sim| {
+            sim.wire.is_unrecorded.store(true, Relaxed);
+            let (partnership, helper) = (sim.agree("p", LIMITS).await, &sim.helper);
+            let (hourly, mut selected) = (TaskSpec::new(Draft::V18), TaskSpec::new(Draft::V18));
+            of_five(&mut selected);
+            let launches = [("held", selected), ("hourly", hourly), ("selected", selected)]
+                .map(|(name, spec)| sim.launch_of(&partnership, name, &spec));
+            let are_taken = async || {
+                let verdicts = sim.launch_all(&partnership, &launches, false).await;
+                Vec::from_iter(verdicts.iter().map(|it| it.id().is_some()))
+            };
+            sim.launch(&partnership, launches[0].clone()).await;
+            sleep(secs(5)).await;
+            let kept = lengths(helper, GroupKind::Control);
+            sleep(secs(180)).await;
+            if is_recovered {
+                recover(helper, &kept).await
+            } else {
+                put_back(helper, &kept).await
+            }
+            until("the tasks stop", async || helper.has_alarm(AlarmKind::ClusterRestored)).await;
+            assert_eq!(are_taken().await, [true, true, false]);
+            recover_tasks(helper, false).await;
+            assert_eq!(are_taken().await, [true; 3]);
+        });
+    }
+}
+
+/// A known issue: with no task to stop, the Helper does not ask its operator to choose. The Leader closes a day of buckets for good.
+#[test]
+#[should_panic = "never true that an upload is taken"]
+fn a_helpers_newest_disks_lose_nothing_by_a_relaunch_of_its_only_task() {
+    let mut spec = TaskSpec { precision_secs: BUCKET_SECS, ..TaskSpec::new(Draft::V18) };
+    of_five(&mut spec);
+    scenario(Setup::new([]), async |sim| {
+        tell(sim, spec, Cause::RecoverAllUndone, false, Life::AloneAndApplied).await
+    });
 }
 
 #[test]
