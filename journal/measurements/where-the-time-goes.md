@@ -180,6 +180,8 @@ These are from the [runs at full size](full-size.md), on slower machines (Zen 3,
 | **A zone killed** at 20,000 a second: the other nodes' median p99 | 320 ms | 133 ms |
 | **28,000 pings a second on 3 + 3 nodes:** stored a second | 11,100, and 1,260 in the worst 20 s | 14,600, and 11,200. With three times the connections, [it collapsed](full-size.md#overload). |
 
+Drains and overload of pings on 3 + 3 nodes were [measured again](draining-pings.md), before and after the changes that followed 0.8.0.
+
 ## Repeating it
 
 The scripts are in `tools/phases`, and need only Python. Each explains itself.
