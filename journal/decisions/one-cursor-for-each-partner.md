@@ -44,6 +44,10 @@ lone partner's spans. These are single runs on a busy machine, where counts repe
 In overload, "before" ran on a quiet machine and "after" on a busy one. A second run, in which the backlog shrank to 0.9 GB, had 1.6 and 3.8 for the log:
 what is finished and kept is about a span in each lane, however small the backlog is.
 
+On a quiet machine, three drains of 200,000 each took 16.9 to 21.2 s on 0.8.0, 8.3 to 8.9 s before the cursors and the Helper's hurried rounds, 5.5 to 5.7 s with those rounds
+alone, and 5.7 to 7.1 s with both. So **the cursors gain nothing in a lone partner's drain,** and may cost a second. Their gains are in overload, and among partners. In the simulator,
+three partners read a backlog 5.3 times before, and under 2.1 times now.
+
 With 80,000 pings, a drain read 36 KB a ping when a Leader's node was killed, and **60 KB beside a hung partner.** Its quarter of the shared entries is read too.
 That explains at most 50, and the rest was not looked into.
 

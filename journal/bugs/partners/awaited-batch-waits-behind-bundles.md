@@ -14,4 +14,4 @@ for the window asks each second which of its jobs are awaited, and sends those f
 **Test.** `on_a_narrow_link_an_awaited_batch_passes_a_backlog_of_bundles`. The tester's script had all five results after 8 s and 0.5 MB.
 
 The same tester saw sixty small tasks hold an awaited batch for 70 s, among too few tasks for bundles. All had the same rank. A small task that is also awaited
-now has a rank of its own (`an_awaited_batch_passes_the_backlog_of_many_small_tasks`).
+now has a rank of its own (`an_awaited_batch_passes_the_backlog_of_many_small_tasks`). That test also passes without it, so its gain has not been shown.
