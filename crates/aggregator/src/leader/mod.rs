@@ -27,8 +27,7 @@ use tokio::{task::JoinSet, time::Instant};
 
 use self::{
     aggregation::{
-        attempt::JobContext, lane_driver::drive_lane, places::settle_after_jobs,
-        relocate::relocate_stuck_reports, write_off::write_off_missing,
+        attempt::JobContext, lane_driver::drive_lane, places::settle_after_jobs, write_off::write_off_missing,
     },
     collection::{batch_driver::BatchContext, census::Censuses, watcher::drive_batches_of_all_lanes},
 };
@@ -109,7 +108,6 @@ impl Leader {
                 tasks.spawn(drive_lane(self.jobs.clone(), group));
                 tasks.spawn(settle_after_jobs(self.jobs.clone(), group));
                 tasks.spawn(write_off_missing(self.jobs.core.clone(), group));
-                tasks.spawn(relocate_stuck_reports(self.jobs.clone(), group));
             }
             GroupKind::Shard => {}
         }

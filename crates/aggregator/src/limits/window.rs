@@ -56,8 +56,10 @@ pub(crate) const OVERDUE_AFTER: Duration = Duration::from_secs(120);
 pub(crate) enum Rank {
     /// Its task has at most [`SMALL_TASK`] to send.
     Small,
-    /// A collector waits for its reports, or it is a bundle of quiet tasks.
+    /// A collector waits for its reports.
     Awaited,
+    /// It is a bundle of quiet tasks.
+    Bundled,
     Usual,
     /// Its task's last attempt has failed, so it may hold its room for a whole timeout.
     Failing,

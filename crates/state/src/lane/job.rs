@@ -87,7 +87,7 @@ impl Job {
     }
 
     /// No report lies outside these buckets.
-    pub(super) fn buckets(&self) -> Interval {
+    pub fn buckets(&self) -> Interval {
         let each = self.stretches.iter().map(|stretch| stretch.buckets);
         each.reduce(Interval::spanning).expect("a job has a stretch")
     }

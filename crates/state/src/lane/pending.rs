@@ -59,12 +59,7 @@ impl Needed {
 impl PendingReports {
     /// The lowest log index that holds a pending report.
     pub(super) fn oldest_needed(&self) -> Option<u64> {
-        self.needed_from(0)
-    }
-
-    /// The lowest index, from this one on, at which a queue or a job begins.
-    pub(super) fn needed_from(&self, index: u64) -> Option<u64> {
-        self.needed.0.range(index..).next().map(|(&first, _)| first)
+        self.needed.0.keys().next().copied()
     }
 
     /// The tasks that have queued reports.

@@ -73,9 +73,14 @@ impl Run {
         (self.first, self.moved)
     }
 
+    /// The bytes of reports that the log had taken before it.
+    pub fn place(&self) -> u64 {
+        self.since.written
+    }
+
     /// The number of the [block](BLOCK_BYTES) that it begins in.
     pub fn block(&self) -> u64 {
-        self.since.written / BLOCK_BYTES
+        self.place() / BLOCK_BYTES
     }
 }
 

@@ -28,10 +28,10 @@ impl Runs {
         self.all.iter()
     }
 
-    /// Those that begin at these indexes of the log.
+    /// Those that begin at these [places](super::Run::place).
     pub(super) fn beginning_in(&self, span: &Range<u64>) -> impl Iterator<Item = &Stretch> {
-        let start = self.all.partition_point(|it| it.run.first < span.start);
-        self.all.range(start..).take_while(|it| it.run.first < span.end)
+        let start = self.all.partition_point(|it| it.run.place() < span.start);
+        self.all.range(start..).take_while(|it| it.run.place() < span.end)
     }
 
     /// The size of their reports.
@@ -119,7 +119,10 @@ mod tests {
             let name @ (first, moved) = (rng.random_range(0..40), rng.random());
             assert_eq!(ours.get(name), theirs.get(&name));
             if rng.random() {
-                let run = Run { moved, ..Lane::default().append(first, Time(1), count, 1) };
+                let run = Run {
+                    moved,
+                    ..Lane { written: first, ..Lane::default() }.append(first, Time(1), count, 1)
+                };
                 let stretch =
                     Stretch::of(QueueKey { task: TaskKey(1), bucket: Bucket(1), due: Time(0) }, run);
                 ours.insert(stretch.clone());

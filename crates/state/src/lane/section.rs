@@ -80,6 +80,11 @@ impl Contents {
         self.sections.len()
     }
 
+    /// Where in the body each section lies.
+    pub fn ranges(&self) -> impl Iterator<Item = Range<usize>> {
+        self.sections.iter().map(|&(_, section, start)| start..start + section.bytes as usize)
+    }
+
     /// The sections of `stretch`, a stretch of `task` that covers this entry.
     fn of_stretch(
         &self,

@@ -5,10 +5,7 @@
 
 use std::{
     fmt::Display,
-    sync::{
-        Arc,
-        atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed},
-    },
+    sync::{Arc, atomic::AtomicUsize},
     time::Duration,
 };
 
@@ -48,8 +45,6 @@ pub(super) struct Line {
     pub window: Arc<Window>,
     /// Names it among the sources of alarms.
     name: String,
-    /// The charges of its shipments.
-    pub under_way: AtomicU64,
     /// How much of jobs one request may carry. Each 413 lowers it.
     pub request_bytes: AtomicUsize,
     /// Watches for shipments that fail through no fault of the Helper's.
@@ -75,15 +70,10 @@ impl Line {
             partner,
             window: context.helper.windows.of(&Holder::Named(partner)),
             name: format!("{lane} {partner:?}"),
-            under_way: 0.into(),
             request_bytes: (MAX_BODY_BYTES / 4 * 3).into(),
             own_failures: FailureWatch::new(&context.core, format!("run the bundles of {lane}")).into(),
             heard: Mutex::default(),
         })
-    }
-
-    pub(super) fn bytes_under_way(&self) -> u64 {
-        self.under_way.load(Relaxed)
     }
 
     pub(super) fn is_failing(&self) -> bool {

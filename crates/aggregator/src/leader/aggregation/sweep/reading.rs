@@ -1,13 +1,11 @@
 //! Reads the reports of many tasks in one pass over the log.
 //!
 //! A span holds more than the memory for jobs, so it takes several passes. The first that reads an entry whole, and so has the log
-//! check it, notes where the other parcels' long sections lie, with their checksums. Later passes read only those bytes.
+//! check it, notes where its sections lie, with their checksums. Later passes, for any partner, read only the sections that they need.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    ops::Range,
-};
+use std::collections::{BTreeMap, VecDeque};
 
+use bytes::Bytes;
 use crc_fast::crc32_iscsi as checksum;
 use futures::{StreamExt, stream};
 use state::{
@@ -15,53 +13,75 @@ use state::{
     lane::{Contents, Stored},
 };
 
-use super::packing::Parcel;
+use super::packing::{Load, Parcel};
 use crate::{core::Core, env::Part, error::TransientError, leader::log_reader::Reports};
 
 /// How many entries are fetched ahead of the one that is being cut up.
 const READ_AHEAD: usize = 4;
-/// Shorter reports are not noted. Reading one alone costs as much as its share of whole entries, and its note would be large beside it.
-const NOTED_REPORT_BYTES: u64 = 4 << 10;
+/// An entry whose sections are shorter than this on average is not noted. Reading one alone would cost as much as its share of
+/// the whole, and its note would be large beside it.
+pub(super) const NOTED_BYTES: usize = 4 << 10;
+/// About what a note takes in memory for each section, and besides.
+const NOTE_BYTES: [usize; 2] = [80, 256];
 
-/// A section of a parcel that is yet to be read.
-pub(super) struct Note {
-    place: Place,
-    section: Stored,
-    range: Range<usize>,
-    checksum: u32,
+/// What a reading has seen of one entry.
+struct Note {
+    contents: Contents,
+    /// Each section's offset in the body and its checksum, in order.
+    checksums: Vec<(usize, u32)>,
 }
 
-/// Where in its parcel a section belongs: which of the stretches is its own, and the index of its entry.
-type Place = (usize, u64);
-
-/// The passes of one sweep.
-pub(super) struct Reader<'a> {
-    core: &'a Core,
-    lane: GroupId,
-    /// The entries of which every waiting parcel that [takes notes](takes_notes) has them.
-    noted: BTreeSet<u64>,
-}
-
-fn takes_notes(parcel: &Parcel) -> bool {
-    parcel.stretches.iter().all(|it| it.run.bytes >= NOTED_REPORT_BYTES * u64::from(it.run.count))
-}
-
-impl<'a> Reader<'a> {
-    pub(super) fn new(core: &'a Core, lane: GroupId) -> Self {
-        Self { core, lane, noted: BTreeSet::new() }
+impl Note {
+    fn bytes(&self) -> usize {
+        self.checksums.len() * NOTE_BYTES[0] + NOTE_BYTES[1]
     }
 
-    /// The reports of each parcel that is `due`, or `None` if the log lacks some. No entry is fetched twice, nor any that none of
-    /// them needs. Every parcel of a later pass must be among the `waiting`.
+    fn vouches_for(&self, start: usize, section: &[u8]) -> bool {
+        self.checksums.binary_search(&(start, checksum(section))).is_ok()
+    }
+}
+
+/// The entries that a pass needs, each with the parcels and which of their stretches cover it.
+type Wanted = BTreeMap<u64, Vec<(usize, usize)>>;
+/// Each parcel's sections, with which of the stretches is their own, and the index of their entry.
+type Found = Vec<Vec<((usize, u64), Stored)>>;
+
+/// Reads one lane's log for its sweeps.
+pub(super) struct Reader {
+    lane: GroupId,
+    notes: BTreeMap<u64, Note>,
+    /// The entries in the order in which they were noted, which is that in which they are forgotten.
+    order: VecDeque<u64>,
+    bytes: usize,
+    most_bytes: usize,
+}
+
+impl Reader {
+    /// Its notes take at most so many bytes.
+    pub(super) fn new(lane: GroupId, most_bytes: usize) -> Self {
+        Self { lane, notes: BTreeMap::new(), order: VecDeque::new(), bytes: 0, most_bytes }
+    }
+
+    /// Whether reading a load by itself costs about as much as its own bytes.
+    pub(super) fn has_noted(&self, load: &Load) -> bool {
+        load.parcels.iter().flat_map(|it| &it.stretches).all(|it| self.notes.contains_key(&it.run.first))
+    }
+
+    /// The reports of each parcel, or `None` if the log lacks some. No entry is fetched twice, nor any that none of them needs.
     pub(super) async fn read(
         &mut self,
-        mut due: Vec<&mut Parcel>,
-        mut waiting: Vec<&mut Parcel>,
+        core: &Core,
+        parcels: &[&Parcel],
     ) -> Result<Vec<Option<Reports>>, TransientError> {
-        let mut found = self.read_noted(&mut due).await;
-        waiting.retain(|parcel| takes_notes(parcel));
-        let (wanted, mut to_note) = (self.by_entry(&due), self.by_entry(&waiting));
-        let (groups, lane) = (&self.core.env.groups, self.lane);
+        let (mut wanted, mut found) = (Wanted::new(), vec![Vec::new(); parcels.len()]);
+        for (at, parcel) in parcels.iter().enumerate() {
+            for (nth, stretch) in parcel.stretches.iter().enumerate() {
+                let indexes = stretch.run.first..=stretch.run.last;
+                indexes.for_each(|index| wanted.entry(index).or_default().push((at, nth)));
+            }
+        }
+        self.read_noted(core, parcels, &mut wanted, &mut found).await;
+        let (groups, lane) = (&core.env.groups, self.lane);
         let indexes = Vec::from_iter(wanted.keys().copied());
         let mut entries = stream::iter(indexes).map(|index| groups.entry(lane, index)).buffered(READ_AHEAD);
         for (index, wanted) in wanted {
@@ -69,61 +89,63 @@ impl<'a> Reader<'a> {
             let Some(Ok(Some(entry))) = entries.next().await else { continue };
             let contents = Contents::of(index, &entry.command).map_err(TransientError::local)?;
             for (at, nth) in wanted {
-                let sections = contents.read(due[at].task, &due[at].stretches[nth], &entry.body);
+                let sections = contents.read(parcels[at].task, &parcels[at].stretches[nth], &entry.body);
                 found[at].extend(sections.into_iter().flatten().map(|section| ((nth, index), section)));
             }
-            for (at, nth) in to_note.remove(&index).unwrap_or_default() {
-                let Parcel { task, stretches, notes, .. } = &mut *waiting[at];
-                notes.extend(contents.locate(*task, &stretches[nth]).filter_map(|(section, range)| {
-                    let checksum = checksum(entry.body.get(range.clone())?);
-                    Some(Note { place: (nth, index), section, range, checksum })
-                }));
-            }
-            self.noted.insert(index);
+            self.note(index, contents, &entry.body);
             tokio::task::yield_now().await;
         }
-        let reports_of = |(parcel, mut found): (&mut Parcel, Vec<(Place, Stored)>)| {
+        let reports_of = |(parcel, mut found): (&&Parcel, Vec<(_, Stored)>)| {
             // The order gives the reports their positions, and sections of one entry keep theirs.
             found.sort_by_key(|&(place, _)| place);
             let reports = Vec::from_iter(found.into_iter().map(|(_, section)| section));
             let listed: u32 = parcel.stretches.iter().map(|it| it.run.count).sum();
             (reports.iter().map(|section| section.count).sum::<u32>() == listed).then_some(Reports(reports))
         };
-        Ok(due.into_iter().zip(found).map(reports_of).collect())
+        Ok(parcels.iter().zip(found).map(reports_of).collect())
     }
 
-    /// The entries of which `parcels` have no notes, each with the parcels and their stretches that cover it.
-    fn by_entry(&self, parcels: &[&mut Parcel]) -> BTreeMap<u64, Vec<(usize, usize)>> {
-        let mut entries = BTreeMap::<_, Vec<_>>::new();
-        for (at, parcel) in parcels.iter().enumerate() {
-            let has_notes = takes_notes(parcel);
-            for (nth, stretch) in parcel.stretches.iter().enumerate() {
-                let indexes = stretch.run.first..=stretch.run.last;
-                for index in indexes.filter(|index| !(has_notes && self.noted.contains(index))) {
-                    entries.entry(index).or_default().push((at, nth));
-                }
+    /// Reads the sections of the noted entries. An entry stays `wanted` if one of them cannot be read, or has changed.
+    async fn read_noted(&self, core: &Core, parcels: &[&Parcel], wanted: &mut Wanted, found: &mut Found) {
+        let noted = Wanted::from_iter(wanted.extract_if(.., |index, _| self.notes.contains_key(index)));
+        let sections_of = |index| {
+            noted[&index].iter().flat_map(move |&(at, nth)| {
+                let sections =
+                    self.notes[&index].contents.locate(parcels[at].task, &parcels[at].stretches[nth]);
+                sections.map(move |(section, range)| (index, at, nth, section, range))
+            })
+        };
+        let sections = Vec::from_iter(noted.keys().copied().flat_map(sections_of));
+        if sections.is_empty() {
+            return;
+        }
+        let parts = sections.iter().map(|(index, .., range)| (*index, Part::Body(range.clone()))).collect();
+        let parts = core.env.groups.parts(self.lane, parts).await;
+        for ((index, at, nth, section, range), reports) in sections.into_iter().zip(parts) {
+            match reports.filter(|reports| self.notes[&index].vouches_for(range.start, reports)) {
+                Some(reports) => found[at].push(((nth, index), Stored { reports, ..section })),
+                None => _ = wanted.insert(index, noted[&index].clone()),
             }
-        }
-        entries
-    }
-
-    /// The sections of each parcel's notes, but for those that cannot be read or have changed.
-    async fn read_noted(&self, parcels: &mut [&mut Parcel]) -> Vec<Vec<(Place, Stored)>> {
-        let mut found = vec![Vec::new(); parcels.len()];
-        let notes = parcels.iter_mut().map(|parcel| std::mem::take(&mut parcel.notes)).enumerate();
-        let mut notes =
-            Vec::from_iter(notes.flat_map(|(at, notes)| notes.into_iter().map(move |it| (at, it))));
-        if notes.is_empty() {
-            return found;
-        }
-        notes.sort_by_key(|(_, note)| (note.place.1, note.range.start));
-        let wanted = notes.iter().map(|(_, note)| (note.place.1, Part::Body(note.range.clone()))).collect();
-        let parts = self.core.env.groups.parts(self.lane, wanted).await;
-        for ((at, note), reports) in notes.into_iter().zip(parts) {
-            let reports = reports.filter(|reports| checksum(reports) == note.checksum);
-            found[at].extend(reports.map(|reports| (note.place, Stored { reports, ..note.section })));
             tokio::task::consume_budget().await;
         }
-        found
+        found.iter_mut().for_each(|found| found.retain(|((_, index), _)| !wanted.contains_key(index)));
+    }
+
+    fn note(&mut self, index: u64, contents: Contents, body: &Bytes) {
+        if body.len() < NOTED_BYTES * contents.section_count() || self.notes.contains_key(&index) {
+            return;
+        }
+        let checksums = contents.ranges().filter_map(|range| Some((range.start, checksum(body.get(range)?))));
+        let mut checksums = Vec::from_iter(checksums);
+        checksums.sort_unstable();
+        let note = Note { contents, checksums };
+        self.bytes += note.bytes();
+        self.notes.insert(index, note);
+        self.order.push_back(index);
+        while self.bytes > self.most_bytes
+            && let Some(oldest) = self.order.pop_front().and_then(|index| self.notes.remove(&index))
+        {
+            self.bytes -= oldest.bytes();
+        }
     }
 }

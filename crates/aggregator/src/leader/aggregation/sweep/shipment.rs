@@ -9,13 +9,16 @@ use std::{
 };
 
 use bytes::Bytes;
-use dap::{JobId, JobNaming, Time};
+use dap::{Interval, JobId, JobNaming, Time};
 use futures::future::join_all;
 use state::{TaskKey, lane::Resend};
-use tokio::{sync::OnceCell, time::sleep};
+use tokio::{
+    sync::OnceCell,
+    time::{sleep, timeout},
+};
 
 use super::{
-    Sweeper,
+    HURRY_EVERY, Sweeper,
     line::Line,
     packing::{Load, Parcel, may_bundle},
 };
@@ -34,7 +37,7 @@ use crate::{
         log_reader::Reports,
         peer::client::PeerError,
     },
-    limits::{job_memory::JobPermit, window::Rank},
+    limits::job_memory::JobPermit,
     wire::{
         bundle::{BundledJob, JobAnswer},
         generations::Generations,
@@ -56,7 +59,6 @@ pub(super) struct Shipment {
     sweeper: Arc<Sweeper>,
     line: Arc<Line>,
     memory: Arc<JobPermit>,
-    charge: u64,
     runs: Vec<(TaskKey, u64)>,
     /// Its name among the sources of alarms, once it has raised one.
     alarm: OnceLock<String>,
@@ -67,11 +69,13 @@ struct Sendable {
     attempt: Attempt,
     task: Arc<KnownTask>,
     prepared: PreparedJob,
+    /// No report lies outside these buckets.
+    buckets: Interval,
 }
 
 impl Sendable {
     fn bundled(&self) -> BundledJob {
-        let Self { attempt, task, prepared } = self;
+        let Self { attempt, task, prepared, .. } = self;
         BundledJob {
             task: task.dap().id,
             id: (task.dap().draft.rules().job_naming == JobNaming::ByRequester).then_some(attempt.id),
@@ -104,15 +108,7 @@ impl Shipment {
         let runs = load.parcels.iter().flat_map(|it| it.stretches.iter().map(|one| (it.task, one.run.first)));
         let runs = Vec::from_iter(runs);
         sweeper.under_way.lock().extend(&runs);
-        line.under_way.fetch_add(load.charge, Relaxed);
-        Self {
-            sweeper: sweeper.clone(),
-            line,
-            memory: memory.into(),
-            charge: load.charge,
-            runs,
-            alarm: OnceLock::new(),
-        }
+        Self { sweeper: sweeper.clone(), line, memory: memory.into(), runs, alarm: OnceLock::new() }
     }
 
     /// A later sweep finds whatever this leaves pending.
@@ -126,11 +122,15 @@ impl Shipment {
         self.line.own_failures.lock().note(opened.iter().try_for_each(|it| it.as_ref().map(drop)));
         let (attempts, jobs): (Vec<_>, Vec<_>) = opened.into_iter().flatten().flatten().unzip();
         let Some(first) = attempts.first() else { return };
-        let (tasks, memory) = (Vec::from_iter(jobs.iter().map(|job| job.task.clone())), self.memory.clone());
+        let (tasks, memory) = (
+            Vec::from_iter(jobs.iter().map(|job| (job.task.clone(), job.loaded.job.buckets()))),
+            self.memory.clone(),
+        );
         let permit = context.verify_limiter.acquire(self.line.partner, first.task).await;
         let prepared = permit.run(&context.core, move || PreparedJob::of_all(&jobs, &memory)).await;
         let jobs = attempts.into_iter().zip(tasks).zip(prepared);
-        let jobs = jobs.map(|((attempt, task), prepared)| Sendable { attempt, task, prepared });
+        let jobs =
+            jobs.map(|((attempt, (task, buckets)), prepared)| Sendable { attempt, task, prepared, buckets });
         let (junk, jobs): (Vec<_>, Vec<_>) = jobs.partition(|job| job.prepared.sent.is_empty());
         let jobs = join_all(jobs.into_iter().map(Sendable::freeze)).await.into_iter().flatten().collect();
         tokio::join!(self.deliver(jobs), join_all(junk.into_iter().map(|job| self.finish_junk(job))));
@@ -183,7 +183,7 @@ impl Shipment {
     }
 
     /// Ends a job of which the Leader can read nothing, unless a repair may yet save its reports.
-    async fn finish_junk(&self, Sendable { attempt, task, prepared }: Sendable) {
+    async fn finish_junk(&self, Sendable { attempt, task, prepared, .. }: Sendable) {
         if task.standing.is_open_to_repair() {
             _ = attempt.note_refusal(false).await;
             self.sweeper.attend([task.key]);
@@ -201,6 +201,8 @@ impl Shipment {
             let most_bytes = self.line.request_bytes.load(Relaxed) >> (failures / 2).min(MOST_FAILURES);
             let (mut unsent, mut is_answered) = (std::mem::take(&mut jobs), true);
             while !unsent.is_empty() {
+                let rank = |job: &Sendable| self.sweeper.rank(job.task.key, job.buckets);
+                unsent.sort_by_cached_key(rank);
                 let most_bytes =
                     self.line.window.most_bytes().map_or(most_bytes, |it| most_bytes.min(it as usize));
                 let sizes = unsent.iter().scan(0, |sum, job| {
@@ -208,9 +210,12 @@ impl Shipment {
                     Some(*sum)
                 });
                 let count = sizes.take_while(|&bytes| bytes <= most_bytes).count().max(1);
+                let bytes = unsent[..count].iter().map(|job| job.prepared.request.len() as u64).sum();
+                // A collector may come meanwhile.
+                let room =
+                    timeout(HURRY_EVERY, self.line.window.take(self.sweeper.lane, rank(&unsent[0]), bytes));
+                let Ok(_room) = room.await else { continue };
                 let mut some = Vec::from_iter(unsent.drain(..count));
-                let bytes = some.iter().map(|job| job.prepared.request.len() as u64).sum();
-                let _room = self.line.window.take(self.sweeper.lane, Rank::Awaited, bytes).await;
                 let Some(cache) = self.sweeper.context.core.cache() else { return };
                 some.retain(|job| job.is_current(&cache));
                 drop(cache);
@@ -275,7 +280,7 @@ impl Shipment {
 
 /// Records a job's verdicts. All jobs of one reply share what the Helper says of its `keys` afterwards.
 async fn finish(
-    Sendable { attempt, task, prepared }: Sendable,
+    Sendable { attempt, task, prepared, .. }: Sendable,
     response: Bytes,
     not_started_before: Option<Time>,
     keys: &OnceCell<Result<lost_keys::Answer, PeerError>>,
@@ -293,7 +298,6 @@ async fn finish(
 impl Drop for Shipment {
     fn drop(&mut self) {
         self.alarm.get().into_iter().for_each(|source| self.line.clear_alarm(source));
-        self.line.under_way.fetch_sub(self.charge, Relaxed);
         let mut under_way = self.sweeper.under_way.lock();
         self.runs.iter().for_each(|run| _ = under_way.remove(run));
     }

@@ -1,8 +1,8 @@
-//! When the next sweep is due. There is no I/O here.
+//! How far a lane's log is due to be swept. There is no I/O here.
 
 use std::time::Duration;
 
-use state::{control::ClusterMetadata, lane::Extent};
+use state::control::ClusterMetadata;
 use tokio::time::Instant;
 
 /// With fewer tasks under agreements than this, every job goes by itself.
@@ -18,7 +18,7 @@ const BYTES_PER_WAIT: u64 = 4 << 10;
 const MOST_WAITS: u64 = 4;
 
 /// How many times as long as short ones reports of this length wait.
-pub(super) fn wait_factor(report_bytes: u64) -> u64 {
+fn wait_factor(report_bytes: u64) -> u64 {
     (report_bytes / BYTES_PER_WAIT).clamp(1, MOST_WAITS)
 }
 
@@ -28,35 +28,35 @@ pub(crate) fn has_sweeps(metadata: &ClusterMetadata) -> bool {
 }
 
 /// How long quiet tasks' reports of about this length wait for company. It is `None` if the cluster has too few tasks for sweeps.
-pub(crate) fn wait_for_company(metadata: &ClusterMetadata, report_bytes: u64) -> Option<Duration> {
+pub(super) fn wait_for_company(metadata: &ClusterMetadata, report_bytes: u64) -> Option<Duration> {
     // Each task without an agreement has a partner of its own.
     let tasks = metadata.tasks.len().saturating_sub(metadata.partners.len());
     let wait = WAIT_PER_TASK * tasks as u32 * wait_factor(report_bytes) as u32;
     (tasks >= MANY_TASKS).then(|| wait.clamp(WAITS[0], WAITS[1]))
 }
 
-/// What the looks at the end of one lane's log have shown.
+/// What the looks at the end of one lane's log have shown. All partners' reports fall due together, so that they share their reading.
 #[derive(Default)]
 pub(super) struct Timing {
-    /// No report that has yet to be swept came earlier. A new leader of the lane does not know.
+    due_to: u64,
+    /// No report beyond that came earlier. A new leader of the lane does not know.
     since: Option<Instant>,
     /// How much the log has taken, and when that was first seen.
     written: Option<(u64, Instant)>,
 }
 
 impl Timing {
-    /// Whether the reports have had their `wait`, or no company is coming.
-    pub(super) fn is_due(&mut self, now: Instant, extent: Extent, wait: Duration) -> bool {
-        self.written.take_if(|(written, _)| *written != extent.written);
-        let (_, last_upload) = *self.written.get_or_insert((extent.written, now));
-        if extent.first.is_none() {
-            self.since = Some(now);
+    /// The place before which reports have had their `wait`, or fill a span, or can expect no company.
+    pub(super) fn due_to(&mut self, now: Instant, written: u64, wait: Duration, span_bytes: u64) -> u64 {
+        self.written.take_if(|(before, _)| *before != written);
+        let (_, last_upload) = *self.written.get_or_insert((written, now));
+        let fresh = written.saturating_sub(self.due_to);
+        if fresh == 0 || self.since.is_none_or(|since| now - since >= wait) || now - last_upload >= WAITS[0] {
+            (self.due_to, self.since) = (written, Some(now));
+        } else if fresh >= span_bytes {
+            (self.due_to, self.since) = (written - fresh % span_bytes, Some(now));
         }
-        self.since.is_none_or(|since| now - since >= wait) || now - last_upload >= WAITS[0]
-    }
-
-    pub(super) fn begin_sweep(&mut self, now: Instant) {
-        self.since = Some(now);
+        self.due_to
     }
 }
 
@@ -64,18 +64,19 @@ impl Timing {
 mod tests {
     use super::*;
 
-    /// The second at which a sweep is first due, if uploads come from the tenth until the `last`.
-    fn due_at(last: u64) -> u64 {
+    /// The second at which reports first fall due, if a byte comes in each from the tenth until the `last`.
+    fn due_at(last: u64, span_bytes: u64) -> u64 {
         let (mut timing, start) = (Timing::default(), Instant::now());
         let is_due = |&secs: &u64| {
-            let extent = Extent { first: (secs >= 10).then_some(1), written: secs.clamp(9, last) };
-            timing.is_due(start + Duration::from_secs(secs), extent, WAITS[1]) && extent.first.is_some()
+            timing.due_to(start + Duration::from_secs(secs), secs.clamp(9, last) - 9, WAITS[1], span_bytes)
+                > 0
         };
         (0..).find(is_due).unwrap()
     }
 
     #[test]
-    fn reports_wait_for_company_only_while_uploads_go_on() {
-        assert_eq!([10, 20, 1000].map(due_at), [11, 21, 54]);
+    fn reports_wait_for_company_only_while_uploads_go_on_and_until_they_fill_a_span() {
+        assert_eq!([10, 20, 1000].map(|last| due_at(last, 1000)), [11, 21, 54]);
+        assert_eq!(due_at(1000, 5), 14);
     }
 }
